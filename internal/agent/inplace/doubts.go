@@ -34,7 +34,7 @@ func (s *sender) awaitsFate(st clamp.State) bool {
 	if !cl.isJudged() || cl.Ours && cl.Reserved || cl.CutShort != "" || !st.Has(clamp.Shut|clamp.FinSent) {
 		return false
 	}
-	switch deaths.FateAfterClose(c.Namespace(), c.Local, c.Tuple.Peer) {
+	switch deaths.FateAfterClose(c.Namespace(), c.Local, c.Tuple.Peer, cl.Reserved) {
 	case deaths.Undecided:
 		c.visitAt(c.service.locked.Now() + deaths.LookPeriod)
 		return true

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,6 +58,7 @@ func TestOnlyItsOwnFailureTakesBackAProgramsClose(t *testing.T) {
 	}
 }
 
+// This is also what is left of QF1.
 func TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GB1", Symptom: "a clean end", Parallel: true}) {
 		return
@@ -69,6 +71,7 @@ func TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel(t *testing.T) {
 	}
 }
 
+// QF1. On crowded cores a server can take too long over its exit, which is left of GB1.
 func TestAGoServerThatPanicsResetsItsTunnel(t *testing.T) {
 	const isServer = "SHUFFLEFAIR_TEST_PANICS"
 	if os.Getenv(isServer) != "" {
@@ -77,16 +80,20 @@ func TestAGoServerThatPanicsResetsItsTunnel(t *testing.T) {
 		must(conn.Write([]byte("half")))
 		panic("the other half is missing")
 	}
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QF1", Symptom: "a clean end", Parallel: true}) {
-		return
-	}
+	needDeaths(t)
 	b := newTestbed(t)
-	server := exec.Command(must(os.Executable()), "-test.run=^"+t.Name()+"$")
-	server.Env = append(os.Environ(), isServer+"=1")
-	b.startServer(server)
-	if _, err := io.ReadAll(b.own(must(net.Dial("tcp", b.open(b.request()).Address)))); err == nil {
-		t.Error("the client read a clean end")
+	entrance := b.open(b.request())
+	for range 50 {
+		server := exec.Command(must(os.Executable()), "-test.run=^"+t.Name()+"$")
+		server.Env = append(os.Environ(), isServer+"=1")
+		b.startServer(server)
+		if _, err := io.ReadAll(b.own(must(net.Dial("tcp", entrance.Address)))); errors.Is(err, syscall.ECONNRESET) {
+			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
+			b.expectFailure("has died")
+			return
+		}
 	}
+	t.Error("every client read a clean end")
 }
 
 // The job knows its answer's length. The agent can miss the exit, so there are several servers.

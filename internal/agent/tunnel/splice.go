@@ -126,7 +126,7 @@ func (s *socket) drain(out *stream.Writer) error {
 		_ = s.noteTaken() // If the program has closed, its kernel may forget the socket within moments.
 		err = s.checkNotReset()
 	}
-	if err == nil && deaths.Ended(s.conn, !s.ofBlock) {
+	if err == nil && deaths.Ended(s.conn, !s.ofBlock, s.fault == TargetFailed) {
 		err = errors.New("its program has died, and may have had more to write")
 	}
 	if err != nil {

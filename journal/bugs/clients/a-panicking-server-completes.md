@@ -10,6 +10,15 @@
 
 **Fix.** It follows every process with one thread, also after a half-close. That mends both cases of Python.
 
-**Go's is open.** We built an agent that follows every thread of every process, and it missed the panic 3 times of 3. By our reading, its runtime sleeps between the close and the exit, so only a fixed wait at every close would see that.
+**Go's first attempt failed.** We built an agent that follows every thread of every process, and it missed the panic 3 times of 3. By our reading, its runtime sleeps between the close and the exit, so only a fixed wait at every close would see that.
 
-**Test.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel`. `TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel` is expected to fail.
+**Go's fix** is that wait. After a close by a program with threads, the agent gives it 20 ms to fail. Only the servers of plain tunnels and of blocks pay that. Pools and engines' claims do not, since their protocols mark their own ends.
+
+| through a tunnel, on four busy cores | panics seen | median fetch of a byte, to its end |
+| --- | --- | --- |
+| no wait | 0 of 30 | 3.1 ms |
+| **20 ms** | 30 of 30 | 25.0 ms |
+
+**Still open** for a program that takes longer over its exit, as on crowded cores. We did not measure Java's.
+
+**Tests.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel` and `TestAGoServerThatPanicsResetsItsTunnel`. `TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel` is expected to fail.

@@ -19,7 +19,7 @@
 | Recognise an interpreter that is finalizing, by its signal handlers. | Not built. It is a guess about one language, and misses `with`. |
 
 **Fix.** The kernel notes who closed each socket, and which processes have failed. The agent holds its verdict on an end for as long as that process keeps running, up to 2 s. If it exits with an error or by SIGINT in that time, the end counts as a death.
-A sound server is soon asleep in `accept`, and pays about a millisecond. Only a main thread is followed, if it is alone or has no handler for SIGTERM, so busy servers in Go or Java pay nothing. [Their failures can go unseen](a-panicking-server-completes.md).
+A sound server is soon asleep in `accept`, and pays about a millisecond. Only a main thread is followed, if it is alone or has no handler for SIGTERM. Servers in Go or Java [get a short fixed wait](a-panicking-server-completes.md).
 
 **Cost.** A program of that kind which closes and then computes delays that stream's end by up to 2 s. One that fails within 2 s of closing a whole stream can fail its coflow.
 

@@ -83,7 +83,8 @@ struct socket_name {
 
 struct closing {
 	__u64 at;
-	__u32 process; // It is 0 unless that may be on its way out.
+	__u32 thread; // It is 0 if the loader cannot see it.
+	bool runs_straight_out;
 };
 
 // A name is in the one that fits its latest socket. They are apart so that the many orderly closes push out no death.
@@ -94,7 +95,7 @@ struct {
 	__type(value, struct closing);
 } died SEC(".maps"), closed SEC(".maps");
 
-// This has the time at which each process gave up.
+// This has the time at which each thread's process gave up.
 struct {
 	__uint(type, BPF_MAP_TYPE_LRU_HASH);
 	__uint(max_entries, 1 << 13);
@@ -102,14 +103,19 @@ struct {
 	__type(value, __u64);
 } failed SEC(".maps");
 
-// unwinding_process returns the loader's ID for the running process, if its main thread would run straight to its exit after a failure.
+// runs_straight_out reports whether the running thread would run straight to its process's exit after a failure.
 // That leaves out runtimes with both threads and handlers, such as Go's and Java's. An interpreter drops its handlers as it ends.
-static __always_inline __u32 unwinding_process(void)
+static __always_inline bool runs_straight_out(void)
 {
 	struct task_struct___process *task = (void *)bpf_get_current_task_btf();
 	bool has_handler = (__u64)BPF_CORE_READ(task, sighand, action[SIGTERM - 1].sa.sa_handler) > SIG_IGN;
-	if (task->pid != task->tgid || (has_handler && BPF_CORE_READ(task, signal, nr_threads) > 1))
-		return 0;
+	return task->pid == task->tgid && !(has_handler && BPF_CORE_READ(task, signal, nr_threads) > 1);
+}
+
+// running_thread returns the loader's ID for it, or 0.
+static __always_inline __u32 running_thread(void)
+{
+	struct task_struct___process *task = (void *)bpf_get_current_task_btf();
 	struct pid *pid = BPF_CORE_READ(task, thread_pid);
 	struct upid *numbers = (void *)pid + bpf_core_field_offset(struct pid, numbers), number;
 	__u32 deepest = BPF_CORE_READ(pid, level);
@@ -122,12 +128,13 @@ static __always_inline __u32 unwinding_process(void)
 	return 0;
 }
 
-static __always_inline void move(struct socket_name *name, void *from, void *to, __u32 process)
+static __always_inline void move(struct socket_name *name, void *from, void *to)
 {
 	struct closing closing;
 	__builtin_memset(&closing, 0, sizeof closing);
 	closing.at = bpf_ktime_get_ns();
-	closing.process = process;
+	closing.thread = running_thread();
+	closing.runs_straight_out = runs_straight_out();
 	if (bpf_map_lookup_elem(from, name))
 		bpf_map_delete_elem(from, name);
 	bpf_map_update_elem(to, name, &closing, BPF_ANY);
@@ -137,9 +144,9 @@ static __always_inline void move(struct socket_name *name, void *from, void *to,
 SEC("tp_btf/sched_process_exit") int note_failure(__u64 *arguments)
 {
 	int status = bpf_get_current_task_btf()->exit_code;
-	__u32 process = status && (status == SIGINT || !(status & SIGNAL_OF_STATUS)) ? unwinding_process() : 0;
-	if (process)
-		bpf_map_update_elem(&failed, &process, &(__u64){bpf_ktime_get_ns()}, BPF_ANY);
+	__u32 thread = status && (status == SIGINT || !(status & SIGNAL_OF_STATUS)) ? running_thread() : 0;
+	if (thread)
+		bpf_map_update_elem(&failed, &thread, &(__u64){bpf_ktime_get_ns()}, BPF_ANY);
 	return 0;
 }
 
@@ -155,9 +162,9 @@ SEC("tp_btf/inet_sock_set_state") int note_death(__u64 *arguments)
 		bpf_core_read(peer, sizeof peer, &sk->skc_v6_daddr);
 	__builtin_memcpy(name.peer, &peer[3], sizeof name.peer);
 	if (is_dying())
-		move(&name, &closed, &died, 0);
+		move(&name, &closed, &died);
 	else
-		move(&name, &died, &closed, unwinding_process());
+		move(&name, &died, &closed);
 	return 0;
 }
 

@@ -54,8 +54,8 @@ const TrustVariable = "SHUFFLEFAIR_TRUST_ENDS"
 func MayGoUnseen() bool { return Watch() != nil && os.Getenv(TrustVariable) != "1" }
 
 // Ended reports whether the end of a connection's stream, which must have been read, is known to come of its peer's death.
-// With orFailed, it also waits to see whether a peer that has closed the socket was on its way out.
-func Ended(conn *net.TCPConn, orFailed bool) bool {
+// With orFailed, it also waits to see whether a peer that has closed the socket was on its way out, as FateAfterClose tells.
+func Ended(conn *net.TCPConn, orFailed, anyRuntime bool) bool {
 	w, err := watching()
 	raw, closed := conn.SyscallConn()
 	if err != nil || closed != nil {
@@ -69,7 +69,7 @@ func Ended(conn *net.TCPConn, orFailed bool) bool {
 		return true
 	}
 	for began := time.Now(); orFailed; time.Sleep(LookPeriod + time.Since(began)/4) {
-		if fate := FateAfterClose(namespace, program.AddrPort(), own.AddrPort()); fate != Undecided {
+		if fate := FateAfterClose(namespace, program.AddrPort(), own.AddrPort(), anyRuntime); fate != Undecided {
 			return fate == Failed
 		}
 	}

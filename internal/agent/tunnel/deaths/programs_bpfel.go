@@ -14,10 +14,11 @@ import (
 )
 
 type bpfClosing struct {
-	_       structs.HostLayout
-	At      uint64
-	Process uint32
-	_       [4]byte
+	_               structs.HostLayout
+	At              uint64
+	Thread          uint32
+	RunsStraightOut bool
+	_               [3]byte
 }
 
 type bpfSocketName struct {
