@@ -164,6 +164,7 @@ func (s *Scope) failHere(conn *Conn, why error) {
 // AcceptBroken says that the job has its answers, or retries what breaks. Connections that have broken, or break
 // later, then fail neither the call nor the coflow, but leave it Unverified. A job that puts TLS on top of Connect needs this or
 // ConfirmReceived if its server hangs up first: TLS's closing message to a peer that has gone cannot be told from a lost upload.
+// With several connections, it must call this before it ends the first.
 //
 // It is off until called, because the call can then succeed although bytes were lost. How many failures it spares was not
 // measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
