@@ -106,9 +106,13 @@ func (s *site) countThroughPowerCuts(whileOff func()) (shown client.Coflow, deli
 
 // deliverWithin starts a flow within h1, and returns a function that has so many more bytes read.
 func (s *site) deliverWithin(task *client.Client, cf client.Coflow) (deliver func(size int64)) {
-	r, err := task.Receive(s.within(time.Minute), cf.Ticket, client.Flow{})
+	return s.deliverAttempt(task, cf, client.Flow{})
+}
+
+func (s *site) deliverAttempt(task *client.Client, cf client.Coflow, flow client.Flow) (deliver func(size int64)) {
+	r, err := task.Receive(s.within(time.Minute), cf.Ticket, flow)
 	s.must(err)
-	w, err := task.Send(s.within(time.Minute), cf.Ticket, client.Flow{}, "h1")
+	w, err := task.Send(s.within(time.Minute), cf.Ticket, flow, "h1")
 	s.must(err)
 	return func(size int64) {
 		_, err = w.Write(make([]byte, size))
@@ -324,6 +328,33 @@ func (s *site) awaitQuota(task *client.Client) {
 		if cf.Provisional {
 			return
 		}
+	}
+}
+
+func TestARetryAfterTheCompletionIsCounted(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RG1", Symptom: "passes for exact", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 2)
+	s.start("c0", "h0", "h1")
+	s.awaitReady("c0", "h0", "h1")
+	c, ctx := s.connect("ads"), s.within(time.Minute)
+	task := c.OnHost(s.socket("h1"))
+	defer task.Close()
+	var cf client.Coflow
+	isExactlyZero := func() bool {
+		shown, err := c.Get(ctx, cf.ID)
+		s.must(err)
+		return shown.Service == 0 && !shown.ServiceIsLowerBound
+	}
+	for cf.ID == 0 || !eventually(3*time.Second, isExactlyZero) { // The log may learn of an agent's start only after the first.
+		cf = s.register(c, "")
+		s.must(<-s.carryWithin(task, cf, 0))
+		s.must(c.SealAndWaitDelivered(ctx, cf.ID, client.FirstFlows(1)))
+	}
+	s.deliverAttempt(task, cf, client.Flow{Attempt: 1})(1000)
+	if !eventually(3*time.Second, func() bool { return !isExactlyZero() }) {
+		t.Error("1000 bytes were read, and a count of 0 passes for exact")
 	}
 }
 
