@@ -193,6 +193,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Only the log confirms](decisions/only-the-log-confirms.md)
 - 2027-01-09 [A new leader knows, or waits](decisions/a-new-leader-knows-or-waits.md)
 - 2027-01-09 [What a delivery waits for](decisions/what-a-delivery-waits-for.md)
+- 2027-01-09 [Six attempts at counts and numbers](decisions/six-attempts-at-counts-and-numbers.md)
 - 2027-01-09 [Raft hears of a write before it is durable](decisions/raft-hears-of-a-write-early.md)
 - 2027-01-09 [Quotas go back at once](decisions/quotas-go-back-at-once.md)
 - 2027-01-08 [Fresh seeds in place](measurements/fresh-seeds-in-place.md)

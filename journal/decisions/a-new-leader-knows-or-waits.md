@@ -40,7 +40,7 @@ Up to 100 hosts and 256 active coflows, each checkpoint now takes all shards. A 
 ## The cost
 
 Suppose that a leader fails while it lags, and a host falls silent then, or in the 3 s before the lag. Until that host returns or is removed, every call that would show an older active coflow fails after 5 s, and names the host.
-That includes a list that has one, a cancel, the answer to a seal, and the redemption of an older ticket. New coflows, flows and endings go on. With disks slower than the figures above, a leader always lags.
+At first that included a cancel, the answer to a seal, and the redemption of an older ticket, [which failed jobs](../bugs/counts/silent-hosts-held-up-jobs.md). New coflows, flows and endings go on. With disks slower than the figures above, a leader always lags.
 
 The log has a new entry, `Absent`, from protocol 13 on. Before that, and in the first term after a restore, a known lag has every host waited for, and an unknown one none.
 
@@ -52,4 +52,4 @@ C132 stays open, in these cases.
 - The cluster is at protocol 12, and no host knows of the lag.
 
 We first called more than that a limit, since `registration_durable` would demand an answer. A second reader rejected the proof, because that promise sets no deadline.
-Answers with no count were not built, since older clients would read them as zero.
+Only a request that accepts a doubtful count gets one, since older clients would take it for current.

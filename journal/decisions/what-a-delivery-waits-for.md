@@ -34,4 +34,26 @@ About 15% of the streams' throughput where the processor is the limit, and 2 ms 
 ## Undone
 
 An independent tester delayed every sixth sync by 50 ms, and a stream fell from 5.7 to 1.4 Gbps, under its share of 2.5. Its later controls failed too, on an overloaded machine, so that is a lead and no find.
-But it would need no fault, while N32 takes two power cuts and flags its count. So payload again waits only for an append, and `TestACountSurvivesAPowerCutOfASoundDisk` went with the wait. Left to try: that run on a quiet machine.
+But it would need no fault, while N32 takes two power cuts and flags its count. So payload again waits only for an append, and `TestACountSurvivesAPowerCutOfASoundDisk` went with the wait.
+
+## Restored
+
+A second reader refused that, since a right answer outranks speed. The sync holds no lock, and runs on neither the scheduler's goroutine nor the appender's. But payload that waits fills its flow's window, which holds 5 ms of the port.
+The lead had a real cause. The mean counted a sync for at most 16 ms, so a disk with every sixth sync 50 ms late could pass for quick. A sync now counts for up to the 50 ms that payload may wait.
+
+These are Mbps of one tunnel between real agents, on ports of 1 Gbps and four shared cores, in three alternating runs. Its rival is a tenant with eight small coflows at a time, beside which it is promised 50. Patched builds added the delays.
+
+| syncs that are 50 ms late | payload waits | alone, for 3 s | beside the rival, for 6 s |
+| --- | --- | --- | --- |
+| none | for no sync | 937; 968; 958 | 60; 111; 113 |
+| | as at first | 911; 955; 918 | 62; 88; 76 |
+| | **as now** | 896; 936; 942 | 61; 75; 64 |
+| every sixth | for no sync | 869; 964; 939 | 60; 100; 73 |
+| | as at first | 645; 230; 265 | 72; 190; 191 |
+| | **as now** | 873; 976; 977 | 60; 72; 111 |
+| every 30th | for no sync | 903; 960; 990 | 62; 60; 133 |
+| | as at first | 409; 429; 365 | 181; 164; 196 |
+| | **as now** | 645; 602; 622 | 72; 72; 72 |
+
+No run fell below the share. A sound disk costs about 3% here, and one that stalls just too seldom to count as slow costs a third. `TestACountSurvivesAPowerCutOfASoundDisk` is back, unchanged.
+N32 stays open for a disk whose syncs take over 4 ms on average, and for any sync of over 50 ms.

@@ -12,7 +12,7 @@
 
 **What is left.** The other direction, if the claiming host crashes before it has named its last bytes. Take two runs. In one its program writes them under the claim. In the other it releases the claim first, and that news is lost with the host.
 The receiver has the same packets in both, so a count that has the bytes in the first has more than the coflow sent in the second.
-The runs would differ if a release held the connection until the other agent had answered. Each release would then take a round trip, and stop its connection while that agent is down. That was not built.
+The runs would differ if a release held the connection until the other agent had answered. Each release would then take a round trip, and stop its connection while that agent is down. With a bound on that wait, [a built attempt](../../decisions/six-attempts-at-counts-and-numbers.md) counted too much.
 Where signals pass, the loss is what one round trip carries on a standing grant. The count says that it is a lower bound.
 
 **Tests,** in `agent/inplace`. `TestADownloadIsCountedAlthoughItsSenderNeverNamesIt`. Its twin for an upload is expected to fail.

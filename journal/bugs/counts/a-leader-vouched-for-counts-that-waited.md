@@ -17,3 +17,5 @@ So the next would not have waited for a host that died with it, and would have s
 A new leader waits only 10 s for the watermarks that a first report has left out, or more if it has lowered the rates.
 
 **Tests,** in `sched/host`. `TestALeaderKnowsHowLateTheCountsOfATenantBeyondItsBoundAre`. `TestATenantBeyondItsBoundHasCurrentCounts` is still expected to fail.
+
+A bound on widening was [a built attempt](../../decisions/six-attempts-at-counts-and-numbers.md), which failed flows.

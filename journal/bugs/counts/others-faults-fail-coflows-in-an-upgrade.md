@@ -11,3 +11,7 @@
 **Fix.** None. The simulator overstates it for connections: its leader does not note which tickets list their hosts, so all count as an older build's.
 
 **Tests.** The cases "in an upgrade" in `internal/lab/sim`, of which three are expected to fail. Its other tests run only in protocol 13.
+
+**Five failures, and three marks.** With protocol 12 forced on all short tests, the same number fail as a second reader saw. Three break `complete_after_ack`, and have the marks.
+The other two break no promise, and miss limits on completion times: `TestMarksLetSmallCoflowsPassAnUplinksQueue` has a mean of 374 against at most 300, and `TestASmallerCoflowGoesFirstOnAFullUplink` in place has slowdowns of 9.5 and 1.3.
+So completions can be slower in an unfinished upgrade, and no test is marked for that. The likely cause is that such a verdict asks every host, which we did not trace.

@@ -31,3 +31,5 @@ So this stays, as a limit of the design. The count is never called exact, since 
 The audit's check is unchanged, and will report `service_rollback` as broken when a seed meets this case.
 
 **Tests,** in `agent/inplace`. `TestAnOrderlyRebootOfBothHostsLosesNoByteOfACount` fails without the fix. `TestACountIsNeverExactAfterBothHostsHaveCrashed` guards the flag.
+
+It has since been listed as an open bug, and [a built attempt](../../decisions/six-attempts-at-counts-and-numbers.md) has failed.

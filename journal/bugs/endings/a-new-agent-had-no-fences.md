@@ -15,6 +15,11 @@ The disk would not do, since it can come back old without a sign of that.
 
 **What is left.** A host that no leader has heard since its boot has no number. We first wrote the rule that it then refuses every ticket. That would break the promise that a ticket needs no coordinator, which `TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader` holds us to.
 So it compares the ticket's time with its own at boot. Without a clock it cannot tell a ticket from just after its boot from one that its last agent has answered for. The hole remains if that clock is behind the leader's by more than the ticket's age.
-A second reader accepted that only for an empty or old disk. For a plain reboot, a copy of the fences on disk that is used only to refuse is untried.
+A second reader accepted that only for an empty or old disk.
 
-**Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.
+**Second fix.** Once a second, an agent notes its highest fenced coflow on its disk. Until a leader has heard a booted host, that asks about every coflow up to the note, whatever its clock says. An old note only asks less.
+With a patched build whose clock was an hour behind, a host that rebooted 2 s after its answer opened a tunnel before this fix, and refuses it now.
+It costs one small synced file a second while seals come. Such a host also refuses a new provisional ticket whose quota is older than the note (VB14).
+With its clock behind, a host is still exposed if it joined after the seal, has an empty or old disk, or crashed within a second of its answer. To close the last, each answer would wait for a sync.
+
+**Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`, such as `TestTheDiskTellsOfFencesThatABootHasLost`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.

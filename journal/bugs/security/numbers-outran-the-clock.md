@@ -26,3 +26,5 @@ This one now stops after six if the numbers are behind the clock, and otherwise 
 We did not make every restore take the step, since that trades a certainty under right clocks for a chance. Asking the agents first is untried.
 
 **Its tests.** `TestARestoreWhoseClockIsBehindItsBackupRepeatsNoNumber` in `internal/coordinator`, and the marked `TestARestoreWhoseClockShowsTheTimeOfALostOneRepeatsNoNumber`.
+
+A step at every restore has since been [a built attempt](../../decisions/six-attempts-at-counts-and-numbers.md), and failed.

@@ -19,3 +19,6 @@
 **Two checks hid it.** A second reader refused both. The built-in audit left out a held retry's wait, and `TestAnAbortHidesNoFinishedFlow` had moved its cut to after `Receive`. Both are as released again.
 That test is marked, and so are 13 seeds of the simulator, in which `progress` breaks, and sometimes `tenant_share`. So many of `torture`'s runs fail. Each such seed runs once more with no reader counted before it has its flow, and must then keep every promise.
 The test shows that one host's cut is enough, and that the sender's knowledge helps only once the sender has opened the retry.
+
+**Why seed 3549 was marked later.** It flips with `bce3ac7c`, which moved the simulator from protocol 12 to 13, where a retry waits for the log. With the audit's excuse removed, its longest stall is 0.967 s before that commit, and 1.229 s with it.
+Three later commits give the same figures, so no later fix is the cause. The list of seeds was probably made without that commit.
