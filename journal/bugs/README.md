@@ -405,6 +405,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [`send` answers for an outer pipeline (QH5, open)](clients/send-answers-for-an-outer-pipeline.md)
 - 2027-01-09 [`forward` vouched for a killed program (QH7)](clients/forward-vouched-for-a-killed-program.md)
 - 2027-01-09 [The connectors of 0.3.0 wait out an outage (QH6)](clients/old-connectors-wait-out-an-outage.md)
+- 2027-01-09 [A provisional seal awaited its own caller (QH1)](clients/a-provisional-seal-awaited-its-own-caller.md)
 - 2027-01-09 [A crash was forgotten behind a slow reader (QF10)](clients/a-crash-was-forgotten-behind-a-slow-reader.md)
 - 2027-01-09 [A cut link failed whole fetches (QF3)](clients/a-cut-link-failed-whole-fetches.md)
 - 2027-01-09 [A writer that was still flushing hung its block (QF5)](clients/a-flushing-writer-hung.md)

@@ -302,3 +302,13 @@ func (b *testbed) cancelAcrossARestart() {
 		b.t.Errorf("the coflow is not cancelled: %v", err)
 	}
 }
+
+// QH1. Its caller may close its connections only after this answer.
+func TestAProvisionalSealWithoutReceivedAwaitsNoConnection(t *testing.T) {
+	b := newTestbed(t)
+	own := b.post("/v1/register", map[string]any{"caller": 1})
+	b.upload(must(b.from.Register(b.ctx, client.Registration{Name: own.Name, Entrances: []string{"h1"}, Caller: 3})))
+	if got := b.post("/v1/seal", map[string]any{"id": own.ID, "hosts": []string{}, "provisional": true}); got.Error != "" {
+		t.Errorf("with a connection open, the seal gave %+v", got)
+	}
+}

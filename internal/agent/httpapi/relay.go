@@ -160,7 +160,7 @@ type sealing struct {
 	AcceptBroken bool   `json:"accept_broken"`
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
-	// Provisional is sent by callers that take the answer to mean delivered, so that comes only once the coflow is complete.
+	// Provisional is sent with Received by callers that take the answer to mean delivered, so that comes only once the coflow is complete.
 	Provisional bool `json:"provisional"`
 }
 
@@ -170,7 +170,7 @@ type protocolsKey struct{}
 // meansDelivered reports whether the caller may take success for that. A Python block of protocol 12 leaves Provisional out when
 // it repeats a call. Each of its other seals is followed by a wait for the same end.
 func (r sealing) meansDelivered(ctx context.Context) bool {
-	return r.Provisional || r.Received && r.Caller != 0 && ctx.Value(protocolsKey{}).(compat.Range).Newest == compat.Committed-1
+	return r.Received && (r.Provisional || r.Caller != 0 && ctx.Value(protocolsKey{}).(compat.Range).Newest == compat.Committed-1)
 }
 
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
