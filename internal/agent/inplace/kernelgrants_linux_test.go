@@ -25,9 +25,17 @@ func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 			b.check(syscall.Kill(b.AgentPID(host), s))
 		}
 	}
+	// A minimum comes about 210 ms after the sender's agent has shut the window, which it does between two stops. With this
+	// period, that is in a stop. With one of 100 ms it never is, so a late wake-up must not lengthen the period.
+	const period = 80 * time.Millisecond
+	first := time.Now()
+	awaitNextStop := func() {
+		time.Sleep(20 * time.Millisecond)
+		time.Sleep(period - time.Since(first)%period)
+	}
 	moved := map[int]bool{}
-	for stops := 0; len(moved) < len(watches); time.Sleep(40 * time.Millisecond) {
-		if b.ctx.Err() != nil {
+	for stops := 0; len(moved) < len(watches); awaitNextStop() {
+		if stops == 200 || b.ctx.Err() != nil {
 			t.Fatalf("only %d of %d coflows have moved during %d stops", len(moved), len(watches), stops)
 		}
 		began := time.Now()
