@@ -29,7 +29,7 @@ const (
 )
 
 // ErrNothing says that there is no traffic to play.
-var ErrNothing = errors.New("the leader has observed no traffic between hosts: run 'shufflefair settings --mode observe', and let some jobs run that claim their connections or use in_place.unclaimed_ports")
+var ErrNothing = errors.New("the leader has observed no traffic between hosts since its election: run 'shufflefair settings --mode observe', and let some jobs run that claim their connections or use in_place.unclaimed_ports")
 
 // Observed is a cluster's traffic, ready to be played.
 type Observed struct {
@@ -74,6 +74,7 @@ func New(status *apiv1.GetStatusResponse, record *apiv1.ListTrafficResponse) (*O
 	o.Settings.Scale = status.Settings.GetScale()
 	b := builder{Observed: o, record: record, hosts: map[uint32]coflow.Host{}, tenants: map[uint32]int{}}
 	b.describeCluster(status)
+	b.describeRacks(status)
 	unplayable := 0
 	for _, c := range record.Coflows {
 		inSpan := c.RegisteredAt < record.Until && (c.EndedAt == 0 || c.EndedAt > record.From)
