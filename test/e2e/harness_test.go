@@ -37,9 +37,11 @@ func TestMain(m *testing.M) {
 // A site is a cluster of three hosts, whose tenants are ann and bob.
 type site struct{ *cluster.Cluster }
 
-func newSite(t *testing.T) site {
+func newSite(t *testing.T) site { return newSiteOf(t, 3) }
+
+func newSiteOf(t *testing.T, members int) site {
 	return site{cluster.ForTest(t, cluster.Options{
-		Hosts: 3, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
+		Members: members, Hosts: 3, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}, {Name: "bob", Weight: 1}},
 	})}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/whatif"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -76,15 +77,18 @@ func (s site) deliver(t *testing.T, tenant string, from, to int, size coflow.Byt
 	check(t, err)
 }
 
+// The record lasts for one term, and a busy machine can end the term of any but a lone coordinator.
 func TestReportPlaysWhatWasObserved(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
+	s := newSiteOf(t, 1)
 	s.deliver(t, "ann", 0, 1, coflow.KB)
 	if o := run(t, s.as(s.Layout.AdminToken(), "report")); o.code != 1 || !strings.Contains(o.err, "--mode observe") {
 		t.Errorf("with nothing observed, report gave %+v", o)
 	}
 	s.admin(t, "settings --mode observe")
+	began := time.Now()
 	s.deliver(t, "ann", 0, 2, 2*coflow.MB)
+	took := time.Since(began) // The simulation repeats how late the job opened its flow, which is less than this.
 	s.deliver(t, "bob", 1, 2, 10*coflow.KB)
 	if o := run(t, s.as(s.Layout.TenantToken("ann"), "report")); o.code != 1 || !strings.Contains(o.err, "administrator") {
 		t.Errorf("a tenant's report gave %+v", o)
@@ -114,8 +118,35 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 	var r whatif.Result
 	check(t, json.Unmarshal([]byte(s.admin(t, "report --json")), &r))
 	ann := r.Tenants["ann"]
-	if ms := ann.Enforced.Mean; ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ms < 800 || ms > 1000 {
-		t.Errorf("2 MB take 800 ms at 20 Mbps, and the report is %+v", r)
+	if ms := ann.Enforced.Mean; ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ms < 800 || ms > float64(830+took.Milliseconds()) {
+		t.Errorf("2 MB take 800 ms at 20 Mbps, the real job took %v, and the report is %+v", took, r)
 	}
 	t.Log(s.admin(t, "report"))
+}
+
+func TestReportSaysThatANewLeaderHasANewRecord(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.admin(t, "settings --mode observe")
+	s.deliver(t, "ann", 0, 2, coflow.KB)
+	_, err := s.Inject(t.Context(), fault.KillLeader, 0)
+	check(t, err)
+	eventually(t, func() error {
+		if o := run(t, s.as(s.Layout.AdminToken(), "report")); o.code != 1 || !strings.Contains(o.err, "since its election") {
+			return fmt.Errorf("after a failover, report gave %+v", o)
+		}
+		return nil
+	})
+	var r whatif.Result
+	eventually(t, func() error {
+		s.deliver(t, "bob", 1, 2, coflow.KB)
+		o := run(t, s.as(s.Layout.AdminToken(), "report --json"))
+		if o.code != 0 || json.Unmarshal([]byte(o.out), &r) != nil || r.Tenants["bob"].Coflows == 0 {
+			return fmt.Errorf("with new traffic, report gave %+v", o)
+		}
+		return nil
+	})
+	if r.Tenants["ann"].Coflows != 0 {
+		t.Errorf("the report has a coflow from before its record: %+v", r)
+	}
 }
