@@ -238,10 +238,15 @@ func (g *Gate) firstLargeProbe() *Flow {
 
 // countForProbes comes before a grant of n bytes.
 func (g *Gate) countForProbes(now coflow.Time, f *Flow, n coflow.Bytes) {
-	g.chargeUplink(now, f, n)
 	p := &g.probes
+	isTheirTurn := f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant))
+	// The slice's grants do not wait for the uplink's bucket. So they may put it only a round into debt, and with no leader
+	// to deal them not at all, since they could then keep it empty for ever.
+	if isTheirTurn && !p.awaitUplink() || !g.terms.Floor && p.uplinkFreeAt < now+crowdedRound {
+		g.chargeUplink(now, f, n)
+	}
 	switch {
-	case f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant)):
+	case isTheirTurn:
 		p.earned = max(p.earned-float64(n), -float64(n))
 		if p.byTenant {
 			f.coflow.tenant.probeTurn = g.nextTurn()

@@ -60,6 +60,25 @@ func TestLargeProbesKeepToASlowUplink(t *testing.T) {
 	}
 }
 
+// RT1
+func TestTheSlicesGrantsLeaveNoDebtForAnUplinksProbes(t *testing.T) {
+	const uplink = slowPort / 20
+	b := newBench(slowPort, false)
+	b.side = coflow.Ingress
+	crowd := b.addCrowd(1, 2)
+	for _, f := range crowd {
+		b.SetPath(f, 1, uplink)
+	}
+	b.reviewAt = coflow.Never
+	b.reserve(crowd[0], coflow.MB)
+	b.runCrowd(crowd[:1], 200*time.Millisecond, func(*Flow) {})
+	probed := false
+	b.runCrowd(crowd[1:], ReviewPeriod, func(f *Flow) { probed = probed || f == crowd[1] })
+	if !probed {
+		t.Errorf("a probe must wait for another %v", b.probes.uplinkFreeAt-b.now)
+	}
+}
+
 func TestAFewReservedBytesTakeNoLargeProbePastTheSlice(t *testing.T) {
 	b := newBench(slowPort, false)
 	other := b.add(2, 1, coflow.TB)
