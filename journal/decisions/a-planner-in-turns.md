@@ -80,6 +80,7 @@ The commit is `338eada5`, with temporary timers. The virtual cores waited for th
 Two earlier runs, before the changes that the replay cannot show, also lost leases: 3,928 with turns 20 ms apart, and 6,487 with that and 8 shards.
 
 **A rolling restart still fails.** In one run 20,237 leases expired, and 2,976 coflows did not finish. Its burst falls among the restarts. [A later entry](an-overloaded-leader.md) looks for the causes.
+That is U13, which has no test, and none was tried. It takes 20,000 emulated hosts and more cores than a stage of CI has, and showed in one run of three.
 
 Members and load together take 25 of the 32 cores on average, and the burst has 2.6 times the arrivals. So this machine cannot show whether a leader with cores of its own would keep up. The planner is only 2.0 of the leader's 9.7 cores, beside 2.5 for calls, 1.5 for reading reports and 0.8 for sending leases.
 

@@ -13,12 +13,15 @@ Each is `shufflefair torture --scale 250 --transports in-place`.
 | seeds | result |
 | --- | --- |
 | 14, 800107, 800119, 940028, 940037, 960025, 970022, 980005, 980035, 10000105, 10000301, 10000306 | Passed. |
-| 940010 | **`progress`, 1.006 s;** before, it held with 0.899. A crowded port had just been cut (T91). Whether the minimum's segments or chance made the difference is not traced. |
+| 940010 | **`progress`, 1.006 s;** before, it held with 0.899. A crowded port had just been cut (T91). That was chance, as below. |
 | 4, 19 | **Jobs are left unfinished.** They failed before too. |
 | 10000320 | **`progress`, 1.25 s, and a share 18 s short** (G83). |
 | 25 fresh ones from 5270001 on | Passed. |
 | 5270010 | **`progress`, 1.23 s, and a share 25 s short;** before, 1.06 and 22. It has a slice of 40% on slow uplinks, and a minute with no leader, like U34. |
 | 5270026 | No verdict within 240 s. |
+
+In 940010, a port of 10 Mbps with a slice of 40% is cut to 2.5 under a crowd that has already claimed, which is [beyond the bound](../decisions/probes-by-coflow.md). We played the seed's first 4 s, with the cut at eight moments 50 ms apart.
+The longest stall was 0.80 to 1.006 s with the minimum, and 0.80 to 1.005 s without it. Each broke `progress` once. With no cut it was 0.80 s. `TestACrowdInPlaceMovesWheneverItsPortIsCut` is expected to fail.
 
 ## Emulated
 

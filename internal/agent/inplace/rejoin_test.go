@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/cli"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -57,6 +58,27 @@ func TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew(t *test
 	b.eventually("the new host has the connection", func() bool { return b.metric(1, `port_flows{side="egress"}`) == "1" })
 	b.transfer(p.client, p.server, coflow.MB)
 	b.transfer(p.server, p.client, coflow.MB)
+}
+
+func TestAnOpenConnectionToAnotherAddressOfAHostThatHasJoinedAnewIsScheduled(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OE4", Symptom: "it still runs free", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, intercepting(2))
+	p := b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
+	b.transfer(p.client, p.server, coflow.MB)
+	var claims string
+	b.joinAnew(1, func() {
+		b.eventually("the connection is released", func() bool { return b.metric(0, "in_place_connections_at_floor") == "0" })
+		claims = b.metric(0, "in_place_unclaimed_total")
+	})
+	for began := time.Now(); b.metric(0, "in_place_unclaimed_total") == claims; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 5*time.Second {
+			t.Fatal("it still runs free")
+		}
+		b.transfer(p.client, p.server, coflow.KB)
+	}
+	b.expectScheduled(p)
 }
 
 // OE9. No agent would ever grant it anything again.

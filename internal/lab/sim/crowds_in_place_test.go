@@ -236,3 +236,20 @@ func playShortFlowsBesideACrowd(t *testing.T, wholeSegments bool) {
 		t.Error("its share was not checked, or not paid")
 	}
 }
+
+// RT1. With no leader, each host's slice takes more of the uplink than its probes may.
+func TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, ports := range []float64{0.05, 0.02} {
+		t.Run(fmt.Sprint(ports), func(t *testing.T) {
+			if ports < 0.05 && isExpectedToBreak(t, "RT1", "progress") {
+				return
+			}
+			c := floodedUplink(InPlace, ports)
+			c.Undeclared, c.Settings = false, coflow.DefaultSettings()
+			c.Settings.Slice = 0.4
+			c.Faults = []fault.Fault{{Kind: fault.KillCoordinators, Start: 20 * time.Second, Length: 70 * time.Second}}
+			play(t, c)
+		})
+	}
+}

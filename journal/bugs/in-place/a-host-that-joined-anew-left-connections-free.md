@@ -10,6 +10,7 @@
 
 **Fix.** Such a connection follows the host that has its server's address.
 
-**GF4.** At first it also followed the removed host's name. Another independent tester showed that a namesake elsewhere then put connections to the old machine at the floor. That part is undone. So, by reading, a connection to a pod or to another address of a host that joins anew still runs free. That has no test.
+**GF4.** At first it also followed the removed host's name. Another independent tester showed that a namesake elsewhere then put connections to the old machine at the floor. That part is undone. So a connection to a pod or to another address of a host that joins anew still runs free: both moved 3 MB in 15 to 56 ms, where the port allows 300.
+The host names itself only in a handshake, so a fix needs a new message. `TestAnOpenConnectionToAnotherAddressOfAHostThatHasJoinedAnewIsScheduled` is expected to fail.
 
 **Test.** `TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew`.

@@ -15,7 +15,7 @@
 | | why the minimum does not help | test |
 | --- | --- | --- |
 | T345 | A restarted agent that no peer answers serves no stream for 0.7 s. A shorter wait widens G35. | `TestAStartingAgentSoonGivesUpOnItsOnlyPeer` |
-| T354 | It was seen with streams, whose bytes pass through the agents. | None: it was seen once, and may be T343. |
+| T354 | It was seen with streams, whose bytes pass through the agents. | None: it was seen once, and may be T343. Simulated agents that ran for a tenth of the time, while one kept being killed, stalled for 0.45 s. |
 | U32 | Without signals, a dead agent's kernel cannot know that its receiver limits it, until 4 s have passed. | `TestAConnectionWithoutSignalsGoesOnWhenItsAgentDies` |
 | T411 | TCP has backed off, and the ICMP error that undoes that would reach this program. | `TestASocketThatWantsErrorsDoesNotBackOffInACut` |
 | G111 | A pause of the network adds to whatever gap a coflow has. | `TestProgressAcrossALongPauseOfTheNetwork` |

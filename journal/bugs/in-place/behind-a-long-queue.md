@@ -28,3 +28,14 @@ Two of those seeds also fail the audit's check of shares, on that uplink and in 
 In the whole run of 10000301, one coflow ends unverified as its host's agent wakes from a pause of 348 s. The audit finds no fault on its connections, and fails `complete_after_ack`. [The promises allow that ending](../../measurements/the-tests-that-changed-since-0.2.0.md#the-fourth-reading).
 
 **Tests.** `TestLargeProbesKeepToASlowUplink`, `TestCreditThatAnUndeclaredUplinkHoldsUp`, and for G83 `TestAnUndeclaredUplinkOfATenthOfAPort`.
+
+## Shares are still short (G83, U34)
+
+2027-01-09
+
+Two small simulated cases show that, and are expected to fail. No fix was built.
+
+| test | case | short by |
+| --- | --- | --- |
+| `TestSharesBehindAnUndeclaredUplinkThatTheSlicesOverfill` | The slices of four ports come to twice an undeclared uplink. | 26 s |
+| `TestTheShareOfADeclaredUplinkWithNoLeader` | Eight hosts have a slice of 40%, and one's tenant is due nine tenths of it. It holds with a leader, or with a slice of 10%. | 38 s |

@@ -14,6 +14,8 @@ By reading, the trace dated bytes that left after a long pause at that pause's f
 **Still open (U30).** TCP's repeats need no grant. After a cut, 400 connections brought 458 KB in 0.3 s to a port of 1 Mbps. No fix was built.
 Pacing them at each sender would not bound a receiver, and would break the promise to resume within a second.
 
-**V3 and U31 are still open too,** with no test: both [showed again](../../measurements/rates-in-place-with-expiring-grants.md) after the fix.
+**V3 and U31 are still open too:** both [showed again](../../measurements/rates-in-place-with-expiring-grants.md) after the fix.
+The simulator shows an excess like U31's when links break with no leader, on ports of 10 Mbps: 3 of 24 seeds passed the floor by 2.5 to 4.7%. `TestASlowPortInPlaceKeepsToTheFloorWhenItsLinksBreak` is expected to fail.
+V3 has no test. We simulated `peak` on 16 hosts with 200 pauses of agents, of 5 to 65 ms, and three seeds kept to 104.6%. The simulated kernels are never late.
 
 **Tests.** `TestCreditCountsForAsLongAsItCanBeUsed` in `host`, and `TestGrantsExpireWhenTheirAgentDies` in `inplace`. `TestRepeatsKeepToThePort` is expected to fail.

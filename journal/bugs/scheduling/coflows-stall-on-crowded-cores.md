@@ -48,4 +48,8 @@ That costs jobs the cores which the agent uses, at most its few threads. An agen
 **Still open.** Agents that get too little processor time even so. Two more parts are mended: [a share beside probes](../in-place/a-crowds-probes-shut-out-a-share.md), and [a crowd's round](../in-place/a-late-agent-lengthened-a-crowds-round.md).
 Not tried: queueing new coflows that name a starved host. Most name none until they connect.
 
-**Tests.** `TestAnAgentGoesAheadOfJobsWithNoFlag` and `TestShortStepsDoNotEachWaitForAWholeCrowd`. The stalls that remain have none. They show only on overloaded cores, and so cannot fail reliably.
+**Tests.** `TestAnAgentGoesAheadOfJobsWithNoFlag` and `TestShortStepsDoNotEachWaitForAWholeCrowd`.
+
+**U33** has `TestABurstOfCoflowsOnAHostThatLacksProcessorTime`, which is expected to fail. 1,700 coflows arrive at once at a simulated host whose processor carries a fifth of its port, and some stand still for 1.9 s. With enough processor time it is 0.4 s.
+
+**V2** has no test of its own. On real cores it cannot fail reliably. In the simulator we took all six agents' processors away for 45 ms of each 50, and the longest stall was 0.45 s: a simulated agent catches up in no time.

@@ -12,4 +12,7 @@
 
 **What is left.** After the fix 1 of 16 runs still failed, beside three other sets of tests on three cores. That one was not traced. In an earlier run the leader did not run at all for 382 ms, and its followers rightly elected another. The systemd unit gives coordinators a priority, which the test's do not have.
 
+We later tried to repeat that failure, and could not in 126 runs. Up to four copies shared three cores with other floods and simulations, and eight runs shared one core with six busy loops. Nothing was changed.
+`TestPollingKeepsThePromises`, which had also failed rarely, passed its 12 runs beside them.
+
 **Test.** `TestALeaderBlamesNoFollowerWhoseAnswersItHasLeftUnread` in `consensus`. The first test is unchanged.

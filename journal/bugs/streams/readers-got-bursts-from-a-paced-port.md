@@ -30,6 +30,8 @@ The traces were not matched to single violations, and the agent was not traced. 
 
 **Verdict.** Nothing here shows an excess of grants, which the audit cannot see. Its rule for reads assumes that the probes see every stall between a grant and a `Read`, and on these cores they do not. The rule was not changed.
 
+**Test.** None. The simulator audits grants, which kept to 104.9% [with starved agents](../scheduling/coflows-stall-on-crowded-cores.md). A stopped reader gets such a burst at will, but that breaks no promise. The audit's finding needs a stall that its probes happen to miss.
+
 ## A cure that cost too much
 
 `35c565ac` stopped a client's credit as soon as a small socket was full, on ports under 1 Gbps. A stopped client then got 0.2 MB, and not 5.2. Three busy audits had no burst.

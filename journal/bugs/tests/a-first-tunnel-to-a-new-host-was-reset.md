@@ -9,3 +9,5 @@
 **Cause.** Not found. It may be in the agents, in the test or in the machine.
 
 **What was tried.** The test ran about 1,800 more times, with up to 60 copies at once, and 24 of those times beside the tests that CI runs with it. The reset never came again. Eleven runs failed earlier and in another way: the copies share one address, and drew each other's ports. CI runs only one. Nothing was changed.
+
+**Test.** None is marked. With no cause and no repeat in those runs, it could fail only by luck.

@@ -1,0 +1,105 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// isExpectedToBreak marks a test in which an open bug breaks a promise.
+func isExpectedToBreak(t *testing.T, bug, promise string) bool {
+	return testenv.ExpectedToFail(t, testenv.Bug{ID: bug, Symptom: "promises broken: .*" + promise, Parallel: true})
+}
+
+// crowdToHostZero has coflows of one flow each, from two tenants and so many other hosts in turn.
+func crowdToHostZero(coflows, senders int, size coflow.Bytes) (crowd []workload.Coflow) {
+	for i := range coflows {
+		flow := workload.Flow{Src: coflow.Host(1 + i%senders), Bytes: size}
+		crowd = append(crowd, workload.Coflow{ID: fmt.Sprint(i), Tenant: i % 2, Flows: []workload.Flow{flow}})
+	}
+	return crowd
+}
+
+func TestSharesBehindAnUndeclaredUplinkThatTheSlicesOverfill(t *testing.T) {
+	if isExpectedToBreak(t, "G83", "tenant_share") {
+		return
+	}
+	c := floodedUplink(Streams, 0.2)
+	c.portsOnly = true
+	play(t, c)
+}
+
+// One host's tenant is due nine tenths of the uplink's slice, and seven other hosts are busy.
+func TestTheShareOfADeclaredUplinkWithNoLeader(t *testing.T) {
+	if isExpectedToBreak(t, "U34", "tenant_share") {
+		return
+	}
+	coflows := []workload.Coflow{across("giant", 0, 0, 1, 8*time.Second)}
+	for at := time.Duration(0); at < 10*time.Second; at += time.Second / 8 {
+		flood := across("flood", at, 1, 7, 180*ms)
+		flood.Tenant = 1
+		coflows = append(coflows, flood)
+	}
+	c := inTwoRacks(Streams, coflows...)
+	c.Workload.Racks.Uplink, c.Workload.Tenants[0].Weight = 0.4*rackLink, 9
+	c.Settings = coflow.DefaultSettings()
+	c.Settings.Slice = 0.4
+	c.Faults = []fault.Fault{{Kind: fault.KillCoordinators, Start: 11 * time.Second, Length: 70 * time.Second}}
+	play(t, c)
+}
+
+func TestABurstOfCoflowsOnAHostThatLacksProcessorTime(t *testing.T) {
+	if isExpectedToBreak(t, "U33", "progress") {
+		return
+	}
+	c := inPlace(6, slowLink, crowdToHostZero(1700, 5, 10*coflow.KB)...)
+	for i := range c.Workload.Coflows {
+		c.Workload.Coflows[i].At = time.Second
+	}
+	c.Transports, c.SlowHosts, c.Threads = Streams, 0.2, 1
+	play(t, c)
+}
+
+// About one seed in eight shows it, and any change to a core draws others.
+func TestASlowPortInPlaceKeepsToTheFloorWhenItsLinksBreak(t *testing.T) {
+	if isExpectedToBreak(t, "U31", "floor") {
+		return
+	}
+	for seed := range uint64(100) {
+		c := inPlace(4, 10*coflow.Mbps, crowdToHostZero(18, 3, 500*coflow.KB)...)
+		c.Seed, c.Threads = seed, 1
+		c.Faults = []fault.Fault{
+			{Kind: fault.KillCoordinators, Start: time.Second, Length: 8 * time.Second},
+			{Kind: fault.BreakLinks, Start: 4 * time.Second, Length: 47 * ms},
+		}
+		play(t, c)
+	}
+}
+
+// These are the first seconds of torture's seed 940010. The stall depends on just when the port is cut, so many moments are played.
+func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
+	if isExpectedToBreak(t, "T91", "progress") {
+		return
+	}
+	const until = 4 * time.Second
+	for later := 200 * ms; later > -200*ms; later -= 4 * ms {
+		c, err := Harsh(940010)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Transports, c.Threads = InPlace, 1
+		c.Workload.ScaleDown(250)
+		c.Workload.Coflows = slices.DeleteFunc(c.Workload.Coflows, func(cf workload.Coflow) bool { return cf.At > until })
+		c.Faults = slices.DeleteFunc(c.Faults, func(f fault.Fault) bool { return f.Start > until })
+		c.Faults[slices.IndexFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity })].Start += later
+		play(t, c)
+	}
+}
