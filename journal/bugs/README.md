@@ -258,6 +258,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OE9: A claim stayed at the floor once its other host was removed](in-place/a-claim-waited-for-a-removed-host.md)
 - 2027-01-09 [A reset leaves a sound coflow unverified (T410)](in-place/a-reset-leaves-a-sound-coflow-unverified.md)
 - 2027-01-09 [A block fails at a translated port (U15)](in-place/a-block-fails-at-a-translated-port.md)
+- 2027-01-09 [The slice kept an uplink's probes waiting for a minute (RT1)](in-place/the-slice-emptied-an-uplinks-probes.md)
 
 ## Clients and commands
 
@@ -419,6 +420,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A slow serial server fails a block (QG3)](clients/a-slow-serial-server-fails-a-block.md)
 - 2027-01-09 [TLS's `CloseWrite` waited for an agent (QG2)](clients/the-close-write-of-tls-waited-for-an-agent.md)
 - 2027-01-09 [`timeout` hid a producer from `send` (QG1)](clients/timeout-hid-a-producer-from-send.md)
+- 2027-01-09 [`report` ignored declared racks (OG3)](clients/report-ignored-racks.md)
 
 ## Streams and files
 
@@ -777,6 +779,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VB3: A host that has added itself waits for a caller who does not exist](endings/an-added-entrance-waits-for-no-caller.md)
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
 - 2027-01-09 [A restart loses the cancel of a job that names its tenant (GC5)](endings/a-restart-lost-a-cancel-that-named-its-tenant.md)
+- 2027-01-09 [A received coflow waits for a connection to a lost host (E8, open)](endings/a-received-coflow-waits-for-a-lost-server.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)
 - 2027-01-09 [OE1: Finishing an upgrade failed or hung open blocks](counts/finishing-an-upgrade-failed-open-blocks.md)
 - 2027-01-09 [VC6: A coflow of streams that was queued at a backup ended unverified](counts/a-restored-queued-coflow-was-unverified.md)
@@ -820,3 +823,5 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A test's search for a dial outlasted the dial](tests/a-search-for-a-dial-outlasted-the-dial.md)
 - 2027-01-09 [Two tests in place timed their own process](tests/two-tests-in-place-timed-their-own-process.md)
 - 2027-01-09 [T341, T360: Overloaded benchmarks broke `complete_after_ack`](tests/overloaded-benchmarks-broke-complete-after-ack.md)
+- 2027-01-09 [A test of `report` needed a quiet machine](tests/a-report-repeated-a-late-job.md)
+- 2027-01-09 [A test's stops fell into step with TCP's timer](tests/stops-in-step-with-tcps-timer.md)
