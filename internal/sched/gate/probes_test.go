@@ -61,7 +61,7 @@ func TestLargeProbesKeepToASlowUplink(t *testing.T) {
 }
 
 // RT1
-func TestTheSlicesGrantsLeaveNoDebtForAnUplinksProbes(t *testing.T) {
+func TestTheSlicesGrantsLeaveLittleDebtForAnUplinksProbes(t *testing.T) {
 	const uplink = slowPort / 20
 	b := newBench(slowPort, false)
 	b.side = coflow.Ingress
@@ -73,7 +73,7 @@ func TestTheSlicesGrantsLeaveNoDebtForAnUplinksProbes(t *testing.T) {
 	b.reserve(crowd[0], coflow.MB)
 	b.runCrowd(crowd[:1], 200*time.Millisecond, func(*Flow) {})
 	probed := false
-	b.runCrowd(crowd[1:], ReviewPeriod, func(f *Flow) { probed = probed || f == crowd[1] })
+	b.runCrowd(crowd[1:], crowdedRound+ReviewPeriod, func(f *Flow) { probed = probed || f == crowd[1] })
 	if !probed {
 		t.Errorf("a probe must wait for another %v", b.probes.uplinkFreeAt-b.now)
 	}

@@ -29,4 +29,4 @@ Never charging them is simpler, and better here. But it broke a seed that is a t
 
 **Cost.** None was measured. With no leader, probes can take all that the slice is meant to leave.
 
-**Tests.** `TestTheSlicesGrantsLeaveNoDebtForAnUplinksProbes` in `gate`, and `TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader` in `sim`. Its slower case is expected to fail.
+**Tests.** `TestTheSlicesGrantsLeaveLittleDebtForAnUplinksProbes` in `gate`, and `TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader` in `sim`. Its slower case is expected to fail.
