@@ -57,3 +57,5 @@ These are Mbps of one tunnel between real agents, on ports of 1 Gbps and four sh
 
 No run fell below the share. A sound disk costs about 3% here, and one that stalls just too seldom to count as slow costs a third. `TestACountSurvivesAPowerCutOfASoundDisk` is back, unchanged.
 N32 stays open for a disk whose syncs take over 4 ms on average, and for any sync of over 50 ms.
+
+We also ran the tester's case, one stream under a cap of 25 Gbps, once each. With every sixth sync late it now gets 18.3 Gbps, against 16.8 with no wait. On a sound disk those are 15.7 and 15.2, and a lone 10 MB takes 8.8 ms in place of 8.4.
