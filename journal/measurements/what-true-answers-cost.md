@@ -60,3 +60,24 @@ In that commit payload still [waited for a sync](../decisions/what-a-delivery-wa
 | 8 tunnels fetching, Gbps | 22.1; 22.1; 20.8 | 16.8; 18.1; 18.5 |
 | a lone fetch of 50 KB through a tunnel, ms | 1.46; 1.37; 1.33 | 2.90; 2.15; 2.01 |
 | processor time of all runs, s | 455; 441; 443 | 517; 509; 488 |
+
+## The manual's workloads
+
+`70aa5d5f` against `2c4800b1`, in turn, by `measure run 'emulated/(shaped-(peak|crowded|habits)|busy-crowded)/(in-place|default)'`.
+A star marks a run that lost at least 5% of its time to the hypervisor.
+
+| | old small p99 | new small p99 | old mean CCT, ms | new mean CCT, ms |
+| --- | --- | --- | --- | --- |
+| `peak`, streams | 149; 88\*; 72 | 54; 9.7; 10.5 | 1,054; 1,365; 946 | 911; 881; 886 |
+| `peak`, in place | 317\*; 156; 122 | 48\*; 470\*; 19 | 1,493; 1,009; 1,012 | 956; 1,952; 911 |
+| `crowded`, streams | 40\*; 17\*; 11 | 111\*; 61\*; 43 | 900; 605; 560 | 892; 645; 608 |
+| `crowded`, in place | 6,252\*; 455\*; 161\* | 78; 140\*; 90 | 17,180; 1,483; 845 | 728; 860; 765 |
+| the same on busy cores, streams | 120\*; 27; 19 | 79; 81; 92 | 850; 596; 589 | 645; 606; 628 |
+| the same on busy cores, in place | 108; 560; 133 | 161; 161; 232 | 770; 1,041; 752 | 859; 883; 1,014 |
+| `habits`, streams | 49\*; 34; 32 | 33; 80\*; 35 | 766; 525; 518 | 544; 1,275; 546 |
+| `habits`, in place | 49; 105; 42 | 47\*; 68\*; 43\* | 695; 1,437; 655 | 787; 939; 682 |
+
+**The short workload above had hidden a cost: on busy ports, small coflows' tail by streams is about four times as long.** We did not trace it.
+The simulator does not show it: all its 108 runs were repeated, and `crowded` still has a p99 of 5.31. So it lies in what the simulator leaves out, such as disks and processors.
+Three of the old commit's runs broke `progress` or `port_capacity`, and none of the new one's. Processor time rose by 5.5%.
+The manual's figures for racks, one link, the coordinator and Spark were not measured again, and name their commits.
