@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -72,13 +72,13 @@ func showUsage(w io.Writer, rows []*apiv1.UsageRow) {
 	t.flush()
 }
 
+// formulaStart matches what a spreadsheet would run, also one that splits at semicolons, and so sees no quotes around a field.
+var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[=+@-])`)
+
 func writeUsageCSV(w io.Writer, rows []*apiv1.UsageRow) error {
 	records := [][]string{{"day", "tenant", "application", "bytes"}}
 	for _, r := range rows {
-		application := r.Application
-		if strings.IndexAny(application, "=+-@") == 0 { // A spreadsheet would run it.
-			application = "'" + application
-		}
+		application := formulaStart.ReplaceAllString(r.Application, "$1'$2")
 		records = append(records, []string{r.Day, r.Tenant, application, fmt.Sprint(r.Bytes)})
 	}
 	return csv.NewWriter(w).WriteAll(records)

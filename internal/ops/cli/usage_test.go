@@ -14,3 +14,12 @@ func TestUsageExportsNamesAsText(t *testing.T) {
 		t.Errorf("got %q and %v, want %q", out.String(), err, want)
 	}
 }
+
+// OG5
+func TestNoSemicolonBeginsAFormulaInTheExport(t *testing.T) {
+	var out strings.Builder
+	err := writeUsageCSV(&out, []*apiv1.UsageRow{{Application: "a-b;c;=1+1; @x"}})
+	if want := ",a-b;c;'=1+1;' @x,"; err != nil || !strings.Contains(out.String(), want) {
+		t.Errorf("got %q and %v, want %q", out.String(), err, want)
+	}
+}
