@@ -148,5 +148,5 @@ In another terminal:
   shufflefair recv --coflow hello --agent %s &
   echo 'Hello!' | shufflefair send --coflow hello --seal --to %s --agent %s
 
-`, filepath.Dir(d.Config), d.Dashboard, d.Config, d.Token, to.Address, to.Name, from.Address)
+`, filepath.Dir(d.Config), d.Dashboard, shellWord(d.Config), shellWord(d.Token), shellWord(to.Address), to.Name, shellWord(from.Address))
 }

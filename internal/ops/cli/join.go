@@ -80,7 +80,7 @@ That never turns encrypt_payload off.`,
 		}
 		self := node.Self
 		return &apiv1.Host{Id: uint32(self.Number), Name: self.Name, Address: self.Address, CapacityMbps: self.Capacity.Mbps()}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s %s. Start it with: shufflefair agent --config %s\n", self.Name, outcome, j.file())
+			fmt.Fprintf(w, "%s %s. Start it with: shufflefair agent --config %s\n", self.Name, outcome, shellWord(j.file()))
 		}, nil
 	})
 }
