@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -104,5 +106,16 @@ func TestHistogramIsWithinOnePercent(t *testing.T) {
 		if got < want || got > want*bucketGrowth {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+}
+
+// OG7
+func TestAReportMayBeginWithAByteOrderMark(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "saved.json")
+	if err := os.WriteFile(path, []byte("\ufeff"+`{"policy": "fair", "sizes": {"all": {}}}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Load(path); err != nil || r.Policy != "fair" {
+		t.Errorf("loaded %+v, %v", r, err)
 	}
 }

@@ -3,13 +3,13 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
 
 func init() { register("bench", newBenchControlCommand) }
@@ -151,7 +151,7 @@ func newControlMergeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, files []string) error {
 			parts := make([]controlbench.Part, len(files))
 			for i, file := range files {
-				text, err := os.ReadFile(file)
+				text, err := textfile.Read(file)
 				if err == nil {
 					err = json.Unmarshal(text, &parts[i])
 				}
