@@ -135,6 +135,7 @@ func TestADeposedLeaderGivesNoStaleAnswer(t *testing.T) {
 		"Register": func() (any, error) { return loyal.Register(soon, client.Registration{Name: "doomed"}) },
 		"List":     func() (any, error) { return loyal.List(soon, client.Filter{}) },
 		"Wait":     func() (any, error) { return loyal.Wait(soon, cf.ID+1) },
+		"GetUsage": func() (any, error) { return loyal.Insight().GetUsage(soon, &apiv1.GetUsageRequest{}) },
 	} {
 		asking.Go(func() {
 			if answer, err := ask(); !errors.Is(err, context.DeadlineExceeded) {

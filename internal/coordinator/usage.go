@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ import (
 const (
 	// usagePeriod is how often the leader saves what hosts have told it.
 	usagePeriod = 2 * time.Second
+	// drainingUsagePeriod takes its place once a draining host has told some, since the drain waits for that.
+	drainingUsagePeriod = 100 * time.Millisecond
 	// Beyond maxUnsaved applications in one period, only tenants are told apart.
 	maxUnsaved       = 4096
 	usageRowsPerPage = 10_000
@@ -31,6 +34,7 @@ type usageMeter struct {
 	unsaved map[registry.Used]coflow.Bytes                     // The keys have no Bytes.
 	taken   map[coflow.Host]registry.UsedBatch                 // each host's last
 	saved   atomic.Pointer[map[coflow.Host]registry.UsedBatch] // the same, as the log has them
+	tellers []coflow.Host                                      // those whose batches have been taken since takeTellers
 }
 
 // begin comes before the term's first report.
@@ -61,6 +65,7 @@ func (m *usageMeter) add(all []wire.Used, batch registry.UsedBatch) {
 			return
 		}
 		m.taken[batch.Host] = batch
+		m.tellers = append(m.tellers, batch.Host)
 	}
 	if m.unsaved == nil {
 		m.unsaved = map[registry.Used]coflow.Bytes{}
@@ -91,9 +96,24 @@ func (m *usageMeter) take() (news registry.BatchedUse) {
 	return news
 }
 
+func (m *usageMeter) takeTellers() (hosts []coflow.Host) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	hosts, m.tellers = m.tellers, nil
+	return hosts
+}
+
 // saveUsage runs until the term ends.
 func (t *term) saveUsage() {
-	for clock.Pause(t.ctx, usagePeriod) {
+	drains := func(id coflow.Host) bool {
+		h, _ := t.Setup().Host(id)
+		return h.Draining
+	}
+	for last := time.Now(); clock.Pause(t.ctx, drainingUsagePeriod); {
+		if !slices.ContainsFunc(t.usage.takeTellers(), drains) && time.Since(last) < usagePeriod {
+			continue
+		}
+		last = time.Now()
 		switch news, protocol := t.usage.take(), t.Setup().Protocol(); {
 		case len(news.Use) == 0:
 		case len(news.Batches) == 0 || protocol < compat.Committed:
@@ -107,6 +127,9 @@ func (t *term) saveUsage() {
 }
 
 func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageRequest) (*apiv1.GetUsageResponse, error) {
+	if err := s.confirm(ctx); err != nil {
+		return nil, err
+	}
 	call := callOf(ctx)
 	end, err := s.beginInspection(call.by)
 	if err != nil {

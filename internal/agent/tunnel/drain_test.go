@@ -50,3 +50,30 @@ func TestAForwardOutlastsARestartDuringADrain(t *testing.T) {
 	b.uploadThrough(address, b.listen(allowedPort))
 	interrupt()
 }
+
+// OG4. A new agent confirms no drain for some seconds, so the upload comes after a first confirmation.
+func TestADrainedHostsUsageIsInTheLog(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: "h1", Draining: new(true)}))
+	drained := func() bool {
+		return must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts[1].Drained
+	}
+	b.await("h1 was drained", drained)
+	r := b.request()
+	r.Ticket, r.DespiteDrain = must(b.job.StandingTicket(b.ctx)), true
+	entrance := b.open(r)
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	b.await("the leader heard of the tunnel", func() bool { return !drained() })
+	const size = 10_000
+	must(near.Write(make([]byte, size)))
+	b.finishWell(entrance, near, far)
+	b.await("h1 was drained again", drained)
+	var charged int64
+	for _, row := range must(b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})).Rows {
+		charged += row.Bytes
+	}
+	if charged < size {
+		t.Errorf("the ledger has %d of %d bytes", charged, size)
+	}
+}

@@ -28,8 +28,10 @@ type Saved struct {
 type batches struct {
 	self, number   uint64 // of the last batch
 	version, after uint64 // as in Saved
+	awaited        uint64 // the number of the last batch that a drain waits for
 	unlogged       []Batch
 	mayBeStale     bool // They are from a disk, and no lease has come since.
+	wasAtRest      bool // By its last report, the host was draining and had no flow.
 	isConfirmed    bool // The leader says which batches the log has.
 }
 
@@ -49,6 +51,28 @@ func (b *Book) TakeUsed(r *wire.Report) {
 	if len(b.unlogged) > 0 {
 		first := b.unlogged[0]
 		r.Used, r.UsedBy, r.UsedNumber = slices.Clone(first.Used), first.Agent, first.Number
+	}
+}
+
+// SettleDrain keeps a report from confirming a drain until the log has the bytes from before the host came to rest, since a
+// removal may follow. Later ones are not waited for, or a trickle would hold it up for ever. A draining host tells them at once.
+func (b *Book) SettleDrain(r *wire.Report, draining bool) {
+	if !b.isConfirmed {
+		return
+	}
+	if draining {
+		b.TakeUsed(r)
+	}
+	if !b.wasAtRest {
+		b.awaited = b.number
+		if b.used != nil {
+			b.awaited++
+		}
+	}
+	b.wasAtRest = r.Draining && r.Busy == 0
+	isAwaited := func(one Batch) bool { return one.Agent != b.self || one.Number <= b.awaited }
+	if b.number < b.awaited && b.used != nil || slices.ContainsFunc(b.unlogged, isAwaited) {
+		r.Draining = false
 	}
 }
 
