@@ -463,7 +463,7 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	if err != nil {
 		return nil, err
 	}
-	standing.Token = token.Fingerprint()
+	standing.Token, standing.Epoch = token.Fingerprint(), callOf(ctx).ticketsEpoch(setup)
 	now, life := time.Now(), trust.TicketLifetime
 	if end := setup.ExpiryOf(callOf(ctx).token); end != 0 { // Nobody would revoke a token that has expired.
 		life = min(life, time.Unix(end, 0).Sub(now))

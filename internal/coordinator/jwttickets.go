@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // A standing ticket or a quota names the token that got it, so that a revocation voids it. No JWT is stored, so all that one
@@ -17,6 +18,7 @@ import (
 // voids the tickets of them all, even of those which a restore has made the cluster forget.
 //
 // Each stand-in and ID is the first of a series that has not been revoked. So those revocations must never expire.
+// A restore rewinds those series, so agents then take a ticket of an earlier epoch only if its stand-in is a present rule's.
 
 // An issuersRule is a rule, with all that tells its issuer's JWTs from another's.
 type issuersRule struct {
@@ -66,6 +68,22 @@ func (r issuersRule) standIn(s *registry.Setup) trust.TokenHash {
 		}
 	}
 	return id
+}
+
+// standIns returns the fingerprints of those of the present rules.
+func standIns(s *registry.Setup) (all []uint64) {
+	for _, rule := range rulesOf(s.Issuers) {
+		all = append(all, rule.standIn(s).Fingerprint())
+	}
+	return all
+}
+
+// ticketsEpoch returns the Epoch of the caller's standing ticket.
+func (c call) ticketsEpoch(s *registry.Setup) uint64 {
+	if !issuer.IsJWT(c.secret) || s.Protocol() < compat.Committed {
+		return 0
+	}
+	return s.Epoch
 }
 
 // isCurrent reports whether a token is a stored one, or the stand-in of a present rule.

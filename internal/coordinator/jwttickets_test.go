@@ -12,7 +12,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -87,9 +86,7 @@ func TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore(t *testing.T) {
 }
 
 func TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "GF2", Symptom: "agents take the ticket", Parallel: true}) {
-		removeAfterTwoRestores(t, true)
-	}
+	removeAfterTwoRestores(t, true)
 }
 
 func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) {

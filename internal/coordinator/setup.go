@@ -165,6 +165,9 @@ func (c *Coordinator) directory() wire.Directory {
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
 	d.KeepsAlive = s.Protocol() >= compat.Committed
+	if s.Era != 0 && s.Protocol() >= compat.Committed {
+		d.ListsStandIns, d.StandIns = true, standIns(s)
+	}
 	for _, e := range s.Revoked {
 		d.RevokedTokens = append(d.RevokedTokens, trust.TokenHash(e.Token).Fingerprint())
 	}

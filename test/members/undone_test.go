@@ -17,6 +17,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -69,6 +70,42 @@ func TestAgentsRefuseWhatARestoreHasUndone(t *testing.T) {
 	s.start("h2")
 	if !eventually(20*time.Second, func() bool { return strings.Contains(s.log("c0"), "host h2: its certificate has been revoked") }) {
 		t.Error("the coordinator takes the certificate of an undone host")
+	}
+}
+
+// GF2. After a backup, bob's rule is removed and set again.
+func TestARestoreVoidsOnlyTheJWTsTicketsThatNoRemovalCould(t *testing.T) {
+	t.Parallel()
+	s, sso := newSite(t, 1, 2), issuertest.New(t)
+	s.allowTunnels()
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	admit := func(subjects ...string) (ticketOfFirst string) {
+		admin := s.connect("admin")
+		_, err := admin.Admin().PutIssuer(s.within(10*time.Second), sso.Rules("ads", subjects...))
+		s.must(err)
+		ticketOfFirst, err = admin.As(sso.JWT(subjects[0])).StandingTicket(s.within(10 * time.Second))
+		s.must(err)
+		return ticketOfFirst
+	}
+	admit("ann", "bob")
+	backup := filepath.Join(s.dir, "backup")
+	s.run("backup", backup)
+	anns, bobs := admit("ann"), admit("bob", "ann")
+
+	s.kill("c0")
+	s.must(os.RemoveAll(s.disk("c0")))
+	s.run("restore", backup, "--yes", "--config", s.config("c0"))
+	s.start("c0")
+	s.run("doctor", "--wait", "20s")
+	eves := admit("eve", "ann")
+	if !eventually(20*time.Second, func() bool { return strings.Contains(s.askForTunnel(bobs), "has been revoked") }) {
+		t.Error("agents take the ticket of a rule that is removed")
+	}
+	for _, sound := range []string{anns, eves} {
+		if answer := s.askForTunnel(sound); !strings.Contains(answer, `"listening"`) {
+			t.Errorf("a present rule's ticket is answered with %s", answer)
+		}
 	}
 }
 

@@ -115,11 +115,14 @@ func (d *View) CheckAccess(t coflow.Ticket) error {
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
 	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortFingerprint(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
+	case d.ListsStandIns && t.Epoch != 0 && t.Epoch < d.Version.Epoch && !slices.Contains(d.StandIns, t.Token):
+		return fmt.Errorf("%w: the rule that admitted its JWT has been revoked by a restore; get another standing ticket", wire.Denied)
 	}
 	return nil
 }
 
 // SameAccess reports whether CheckAccess is sure to answer as that of an older view did.
 func (d *View) SameAccess(old *View) bool {
-	return d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants) && slices.Equal(d.RevokedTokens, old.RevokedTokens)
+	return d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants) && slices.Equal(d.RevokedTokens, old.RevokedTokens) &&
+		d.Version.Epoch == old.Version.Epoch && d.ListsStandIns == old.ListsStandIns && slices.Equal(d.StandIns, old.StandIns)
 }

@@ -16,7 +16,7 @@ func TestATicketsFormatIsPinned(t *testing.T) {
 	encode := func(ticket coflow.Ticket) []byte { return []byte(cluster.Ticket(ticket)) }
 	decode := func(text []byte) (coflow.Ticket, error) { return trust.ReadTicket(string(text)) }
 	ofCoflow, standing := compattest.Filled[coflow.Ticket](), compattest.Filled[coflow.Ticket]()
-	ofCoflow.Token = 0
+	ofCoflow.Token, ofCoflow.Epoch, standing.Epoch = 0, 0, 0
 	standing.Coflow, standing.Turnover, standing.HostsGone = coflow.StandingTicket(standing.Tenant, 1).Coflow, 0, 0
 	public, private, _ := ed25519.GenerateKey(nil)
 	endorsed, _ := cluster.Coordinator("c0").EndorseQuotaKey([32]byte(public), ofCoflow, time.Now())
@@ -26,4 +26,6 @@ func TestATicketsFormatIsPinned(t *testing.T) {
 	ofCoflow.Origin, standing.Origin = coflow.Origin{}, coflow.Origin{}
 	compattest.Pin(t, "ticket", ofCoflow, encode, decode)
 	compattest.Pin(t, "standing-ticket", standing, encode, decode)
+	standing.Epoch, standing.AnyEntrance, standing.Entrances = 1<<40, false, coflow.ListedEntrances{}
+	compattest.Pin(t, "standing-ticket-of-a-jwt", standing, encode, decode)
 }

@@ -27,6 +27,7 @@ import (
 //	extension    35 bytes   arrival 8, quota 8, home 4, any entrance 1, entrances 14; what is missing at the end reads as zeros
 //
 // Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
+// If it has an epoch, then hasEpoch and those 8 bytes take the place of the entrances.
 //
 // Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody. A coordinator's key has no
 // scope, and may sign any ticket. That of a home is in quota.go.
@@ -36,6 +37,7 @@ const (
 	extensionSize = 21 + len(coflow.ListedEntrances{})
 	signedSize    = claimsSize + ed25519.SignatureSize
 	keySize       = ed25519.PublicKeySize + 8
+	hasEpoch      = 2
 
 	endorsementLabel = "shufflefair ticket key"
 
@@ -76,6 +78,9 @@ func (c claims) pack() []byte {
 		b = order.AppendUint64(b, n)
 	}
 	b = order.AppendUint32(b, uint32(t.Origin.Home))
+	if t.Epoch != 0 {
+		return order.AppendUint64(append(b, hasEpoch), t.Epoch)
+	}
 	var anyEntrance byte
 	if t.AnyEntrance {
 		anyEntrance = 1
@@ -96,8 +101,13 @@ func unpackClaims(signed []byte) claims {
 		Inherited: coflow.Bytes(next(8)), Life: coflow.Life(next(8)), Token: next(8),
 	}
 	expiry := int64(next(8))
-	t.Arrival, t.Origin, t.AnyEntrance = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}, next(1) != 0
-	copy(t.Entrances[:], padded[at:])
+	t.Arrival, t.Origin = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}
+	if kind := next(1); kind == hasEpoch {
+		t.Epoch = next(8)
+	} else {
+		t.AnyEntrance = kind != 0
+		copy(t.Entrances[:], padded[at:])
+	}
 	if !t.Coflow.Standing() {
 		t.Token, t.Turnover, t.HostsGone = 0, uint32(t.Token>>32), uint32(t.Token)
 	}

@@ -135,6 +135,10 @@ type Directory struct {
 	NextTenant coflow.Tenant
 	// KeepsAlive says that every leader takes a job's word that it still needs a coflow. It is false under protocol 12.
 	KeepsAlive bool
+	// ListsStandIns says that the cluster has lost history, and with it perhaps the stand-ins that some JWTs' tickets name.
+	// A ticket from an earlier epoch is then void unless its own is among StandIns. It is false under protocol 12.
+	ListsStandIns bool
+	StandIns      []uint64
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.
 	Signature string
 }
@@ -182,6 +186,8 @@ func (d *Directory) walk(f *fields) {
 	integer(f, 11, &d.NextTenant)
 	integer(f, 15, &d.Unlinked)
 	boolean(f, 16, &d.KeepsAlive)
+	boolean(f, 17, &d.ListsStandIns)
+	list(f, 18, &d.StandIns, func(fingerprint *uint64, f *fields) { integer(f, 1, fingerprint) })
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

@@ -83,7 +83,7 @@ var errRevoked = fmt.Errorf("%w: its tenant has been removed, or the token behin
 func (h *Host) Revoke(now coflow.Time, revoked func(coflow.Ticket) bool) {
 	chosen := func(f *flow) bool {
 		ticket := f.coflow.ticket
-		ticket.Token = f.token
+		ticket.Token, ticket.Epoch = f.token, f.epoch
 		return f.coflow.ticketed && revoked(ticket)
 	}
 	h.Sender.flows.each(func(out *Outbound) {

@@ -26,6 +26,7 @@ type flow struct {
 	count  counts.Flow
 	coflow *hostCoflow
 	token  uint64 // of the ticket that it was opened with
+	epoch  uint64 // likewise
 	peer   *peer  // nil on the receiving side until a sender has opened the flow
 	gated  gate.Flow
 	lane   *laneEnd // nil unless the flow is in place

@@ -117,7 +117,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	} else if in.hasReader() || in.Reader.Differs(reader) {
 		return nil, fmt.Errorf("%v has a reader: %w", key, ErrDuplicateFlow)
 	}
-	in.token = t.Token
+	in.token, in.epoch = t.Token, t.Epoch
 	sameOffset := in.offset == from
 	in.Reader = cmp.Or(in.Reader, reader)
 	in.readerState = untried

@@ -116,7 +116,7 @@ func (s *Sender) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to c
 	c := s.coflows.forTicket(now, t)
 	from := out.acked
 	out.flow = flow{
-		Key: key, Peer: to, coflow: c, token: t.Token, peer: s.net.peer(to), side: coflow.Egress,
+		Key: key, Peer: to, coflow: c, token: t.Token, epoch: t.Epoch, peer: s.net.peer(to), side: coflow.Egress,
 		offset: from, ready: from, want: from, readerState: untried, lostAt: coflow.Never,
 	}
 	if err := s.admit(now, out); err != nil {

@@ -13,6 +13,10 @@ Revoking several numbers ahead would have been a guess. A list of good stand-ins
 
 **GF2.** At first, removing any rule within 14 days of a restore revoked that ID too. Another independent tester showed that a second restore then rewound the ID, and left tickets working where the earlier code had voided them. That part is undone.
 
-**Still open.** IDs and stand-ins are still numbered by their revocations. So an issuer or rule that was removed and set again after the backup needs both steps repeated. No fix was built.
+**The rest of GF2.** IDs and stand-ins are numbered by their revocations. So if an issuer or rule was removed and set again after the backup, its removal after the restore missed the later number.
+No list of revocations can cover numbers that the cluster has forgotten. Now a JWT's ticket states its epoch, and a cluster that has lost history lists its good stand-ins in the directory.
+An agent refuses an unlisted ticket only if that is of an earlier epoch than its directory, so an old directory refuses no newer ticket.
 
-**Tests.** `TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone` and `TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore`. `TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn` is expected to fail.
+**Cost.** The restore itself voids the tickets of rules that were set after the backup, and ends their connections. Both fields are of protocol 13, so tickets from before `upgrade finish` have only the revocations, and a restored cluster lists nothing until then.
+
+**Tests.** `TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone` and `TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore`. For the rest, `TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn`, and `TestARestoreVoidsOnlyTheJWTsTicketsThatNoRemovalCould` on real processes.
