@@ -12,6 +12,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // faults are the ways to lose a leader. None is undone, so whatever goes on has moved to another member.

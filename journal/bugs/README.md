@@ -421,6 +421,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [TLS's `CloseWrite` waited for an agent (QG2)](clients/the-close-write-of-tls-waited-for-an-agent.md)
 - 2027-01-09 [`timeout` hid a producer from `send` (QG1)](clients/timeout-hid-a-producer-from-send.md)
 - 2027-01-09 [`report` ignored declared racks (OG3)](clients/report-ignored-racks.md)
+- 2027-01-09 [OG6: The commands that `dev` prints broke at a space](clients/printed-commands-broke-at-a-space.md)
+- 2027-01-09 [OG7: `compare` refused a report with a byte order mark](clients/compare-refused-a-byte-order-mark.md)
 
 ## Streams and files
 
@@ -656,6 +658,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VD5, GF2: After a restore, a JWT's standing ticket outlived its issuer](security/a-restore-rewound-a-jwts-stand-in.md)
 - 2027-01-09 [OC12: `join` asked only a host's old coordinators](security/join-asked-only-the-old-coordinators.md)
 - 2027-01-09 [An expired token ended other jobs' coflows (GC1)](security/an-expired-token-ended-others-coflows.md)
+- 2027-01-09 [OG5: A semicolon began a formula in `usage --csv`](security/a-semicolon-began-a-formula.md)
 
 ## Scheduling
 
@@ -788,6 +791,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VF4: After an upgrade, a leader believed an older one's record of a failure](counts/finish-brought-back-an-old-failure.md)
 - 2027-01-09 [VF5: Finishing an upgrade ended the wait for a cut-off host](counts/finish-forgot-a-cut-off-host.md)
 - 2027-01-09 [AB6: Other hosts' faults hold up or fail coflows in an upgrade](counts/others-faults-fail-coflows-in-an-upgrade.md)
+- 2027-01-09 [OG4: A removal lost a drained host's usage](counts/a-removal-lost-a-drained-hosts-usage.md)
+- 2027-01-09 [OG8: A deposed leader answered `usage`](counts/a-deposed-leader-answered-usage.md)
 
 ## Tests
 

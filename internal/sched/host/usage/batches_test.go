@@ -24,7 +24,8 @@ func TestADrainWaitsForItsBytesButNotForALaterTrickle(t *testing.T) {
 		b.AddUsed(0, "trickle", 1)
 		r := step.report
 		r.Draining = true
-		if b.SettleDrain(&r, true); r.Draining != step.confirms || r.UsedNumber != step.next {
+		b.SettleDrain(&r, true)
+		if r.Draining != step.confirms || r.UsedNumber != step.next {
 			t.Errorf("report %d has batch %d, and confirms the drain: %t", i, r.UsedNumber, r.Draining)
 		}
 	}
