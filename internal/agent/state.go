@@ -107,9 +107,9 @@ func (a *Agent) persistState(saved state) {
 		current.Directory = a.directory.Directory
 		current.FencesBegan = a.core.Connections.Fences.Began()
 		current.Overruled = a.epochs.overruled
-		fenced := a.core.Connections.Fences.Highest()
+		fenced := a.core.Connections.Fences.Added()
 		a.mu.Unlock()
-		a.fenceNote.Save(fenced)
+		a.fenceNote.Save(fenced, time.Now())
 		if reflect.DeepEqual(current, saved) {
 			continue
 		}

@@ -30,7 +30,7 @@ type FenceFile struct {
 	Fences *host.Fences
 	Log    *slog.Logger
 	// Noted is what the disk's FenceNote had at the agent's start.
-	Noted coflow.ID
+	Noted coflow.Arrival
 
 	file     *os.File // nil if it must be written anew
 	appended int
@@ -41,7 +41,7 @@ type FenceFile struct {
 func (f *FenceFile) Open(now coflow.Time, wall time.Time, wereKept func(began coflow.Arrival) bool) {
 	saved := f.read()
 	if saved.Began == 0 || !wereKept(saved.Began) {
-		saved = host.SavedFences{Began: coflow.Arrival(wall.UnixMicro()), LostUpTo: f.Noted}
+		saved = host.SavedFences{Began: max(coflow.Arrival(wall.UnixMicro()), f.Noted)}
 	}
 	f.Fences.Restore(saved)
 	f.Save(now)

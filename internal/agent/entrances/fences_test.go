@@ -146,33 +146,22 @@ func TestAFenceThatHasMadeWayIsLeftToTheLeader(t *testing.T) {
 	a.Close()
 }
 
-// VB13. The host boots with its clock an hour behind, and hears no leader.
+// VB13 and OJ1. The host boots with its clock an hour behind, and hears no leader. A newer ticket may have a lower ID.
 func TestTheDiskTellsOfFencesThatABootHasLost(t *testing.T) {
-	memory, disk := filepath.Join(t.TempDir(), "fences"), filepath.Join(t.TempDir(), "note")
+	memory, disk, now := filepath.Join(t.TempDir(), "fences"), filepath.Join(t.TempDir(), "note"), time.Now()
 	a := startAgent(memory, "ours", true)
-	a.lease(1, 5, 7, 3)
+	a.lease(1, 5, 7)
 	note, _ := OpenFenceNote(disk, a.Log)
-	note.Save(a.Fences.Highest())
+	note.Save(a.Fences.Added(), now)
 	a.Close()
 
-	booted := FenceFile{Path: memory + "-booted", Header: a.Header, Fences: new(host.Fences), Log: a.Log}
+	booted := FenceFile{Header: a.Header, Fences: new(host.Fences), Log: a.Log}
 	_, booted.Noted = OpenFenceNote(disk, a.Log)
-	booted.Open(0, time.Now().Add(-time.Hour), nil)
-	booted.Close()
-	restarted := startAgent(booted.Path, "ours", true)
-	defer restarted.Close()
-	ticket := func(id coflow.ID) coflow.Ticket {
-		return coflow.Ticket{Coflow: id, Turnover: 6, Arrival: coflow.Arrival(time.Now().UnixMicro())}
-	}
-	for _, fences := range []*host.Fences{booted.Fences, restarted.Fences} {
-		for id, want := range map[coflow.ID]bool{3: true, 7: true, 8: false} {
-			if asks := fences.MayLack(ticket(id)); asks != want {
-				t.Errorf("it asks about coflow %d: %v", id, asks)
-			}
+	booted.Open(0, now.Add(-time.Hour), nil)
+	for id, age := range map[coflow.ID]time.Duration{7: time.Second, 3: -time.Second} {
+		ticket := coflow.Ticket{Coflow: id, Arrival: coflow.Arrival(now.Add(-age).UnixMicro())}
+		if asks := booted.Fences.MayLack(ticket); asks != (age > 0) {
+			t.Errorf("it asks about coflow %d: %v", id, asks)
 		}
-	}
-	restarted.lease(1, 6)
-	if restarted.Fences.MayLack(ticket(4)) {
-		t.Error("it asks about a ticket that is known to be from after its boot")
 	}
 }

@@ -18,8 +18,6 @@ type SavedFences struct {
 	Began   coflow.Arrival
 	Coflows []coflow.ID
 	Former  []coflow.ID
-	// LostUpTo is the highest coflow that the host is known to have fenced before Began.
-	LostUpTo coflow.ID
 }
 
 // A FencesVersion changes whenever a host lets go of some fences.
@@ -36,8 +34,7 @@ type Fences struct {
 	version FencesVersion
 	since   uint32         // None was missed of a coflow whose ticket has this turnover or more. It is 0 until that is known.
 	began   coflow.Arrival // when the first of these agents started, by the wall clock
-	lost    coflow.ID      // See SavedFences.LostUpTo.
-	highest coflow.ID
+	added   uint64
 	unsaved []coflow.ID
 	isSaved bool // Nothing but unsaved has changed since Save.
 	// leaderIsOlder says that the last lease came from a release that fences no host, and cannot be asked.
@@ -58,10 +55,10 @@ func (f *Fences) MayLack(t coflow.Ticket) bool {
 	return false
 }
 
-// beganAfter goes by the clock and the disk, either of which may be behind, only on a host that no leader has heard since it began to keep fences.
+// beganAfter goes by the clock only on a host that no leader has heard since it began to keep fences.
 func (f *Fences) beganAfter(t coflow.Ticket) bool {
 	if f.since == 0 {
-		return t.Arrival <= f.began || t.Coflow <= f.lost
+		return t.Arrival <= f.began
 	}
 	return t.Turnover < f.since
 }
@@ -69,21 +66,19 @@ func (f *Fences) beganAfter(t coflow.Ticket) bool {
 // Save returns all fences.
 func (f *Fences) Save() SavedFences {
 	f.unsaved, f.isSaved = nil, true
-	return SavedFences{f.Version(), f.since, f.began, slices.Collect(f.all.IDs), slices.Collect(f.former.IDs), f.lost}
+	return SavedFences{f.Version(), f.since, f.began, slices.Collect(f.all.IDs), slices.Collect(f.former.IDs)}
 }
 
 // TakeNew returns the fences since the last call, or since Save. If more has changed, it returns false, and Save must follow.
 // Whatever a lease has brought must be out of this agent's hands before its next report.
 func (f *Fences) TakeNew() (news SavedFences, suffices bool) {
-	news, f.unsaved = SavedFences{f.Version(), f.since, f.began, f.unsaved, nil, f.lost}, nil
+	news, f.unsaved = SavedFences{f.Version(), f.since, f.began, f.unsaved, nil}, nil
 	return news, f.isSaved
 }
 
 // Restore takes what earlier agents have saved. If there were none, it needs only Began.
 func (f *Fences) Restore(saved SavedFences) {
 	f.version, f.since, f.began = saved.FencesVersion, saved.Since, saved.Began
-	f.lost = saved.LostUpTo
-	f.highest = slices.Max(slices.Concat(saved.Coflows, saved.Former, []coflow.ID{saved.LostUpTo, saved.ForgottenUpTo}))
 	for _, id := range saved.Coflows {
 		f.all.Put(id, false)
 	}
@@ -100,8 +95,8 @@ func (f *Fences) Version() FencesVersion {
 // Began tells these fences from any others that the host has kept.
 func (f *Fences) Began() coflow.Arrival { return f.began }
 
-// Highest returns the highest coflow that the host is known to have fenced.
-func (f *Fences) Highest() coflow.ID { return f.highest }
+// Added counts the fences that leases have brought to this agent.
+func (f *Fences) Added() uint64 { return f.added }
 
 func (f *Fences) hear(l *wire.Lease, ordersAreUnread bool) {
 	f.leaderIsOlder = !l.CommitsRetries
@@ -116,12 +111,12 @@ func (f *Fences) hear(l *wire.Lease, ordersAreUnread bool) {
 		f.since, f.isSaved = l.Start, false
 	}
 	for _, id := range l.Fenced {
-		f.highest = max(f.highest, id)
 		if unfenced, _ := f.inUse.Find(id); unfenced {
 			f.inUse.Put(id, false)
 		}
 		if _, known := f.all.Find(id); !known {
 			f.all.Put(id, ordersAreUnread)
+			f.added++
 			if f.isSaved {
 				f.unsaved = append(f.unsaved, id)
 			}
@@ -129,4 +124,4 @@ func (f *Fences) hear(l *wire.Lease, ordersAreUnread bool) {
 	}
 }
 
-func (f *Fences) forget() { *f = Fences{since: f.since, began: f.began} }
+func (f *Fences) forget() { *f = Fences{since: f.since, began: f.began, added: f.added} }

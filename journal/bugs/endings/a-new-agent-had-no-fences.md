@@ -17,9 +17,10 @@ The disk would not do, since it can come back old without a sign of that.
 So it compares the ticket's time with its own at boot. Without a clock it cannot tell a ticket from just after its boot from one that its last agent has answered for. The hole remains if that clock is behind the leader's by more than the ticket's age.
 A second reader accepted that only for an empty or old disk.
 
-**Second fix.** Once a second, an agent notes its highest fenced coflow on its disk. Until a leader has heard a booted host, that asks about every coflow up to the note, whatever its clock says. An old note only asks less.
+**Second fix.** Once a second, an agent notes the time of its last fence on its disk. Until a leader has heard a booted host, that asks about every ticket from before then, whatever its clock says. An old note only asks less.
 With a patched build whose clock was an hour behind, a host that rebooted 2 s after its answer opened a tunnel before this fix, and refuses it now.
-It costs one small synced file a second while seals come. Such a host also refuses a new provisional ticket whose quota is older than the note (VB14).
-With its clock behind, a host is still exposed if it joined after the seal, has an empty or old disk, or crashed within a second of its answer. To close the last, each answer would wait for a sync.
+It costs one small synced file a second while seals come.
+We first noted the highest ID. But a home's new tickets can have lower ones, and an independent tester had a booted host refuse those with right clocks (OJ1). A time changes nothing while clocks are right.
+With its clock behind, a host is still exposed if that was so before its boot too, or if it joined after the seal, has an empty or old disk, or crashed within a second of its answer. To close the last, each answer would wait for a sync.
 
 **Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`, such as `TestTheDiskTellsOfFencesThatABootHasLost`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.
