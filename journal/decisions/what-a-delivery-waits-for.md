@@ -59,3 +59,5 @@ No run fell below the share. A sound disk costs about 3% here, and one that stal
 N32 stays open for a disk whose syncs take over 4 ms on average, and for any sync of over 50 ms.
 
 We also ran the tester's case, one stream under a cap of 25 Gbps, once each. With every sixth sync late it now gets 18.3 Gbps, against 16.8 with no wait. On a sound disk those are 15.7 and 15.2, and a lone 10 MB takes 8.8 ms in place of 8.4.
+
+**Round trips pay more (OJ2).** An independent tester timed one-byte exchanges through a tunnel, which wait for a sync each way. They went from 0.34 to 0.71 ms on a local disk, and from about 0.5 to 7 ms with syncs of 3 ms. We keep the fix at that cost.

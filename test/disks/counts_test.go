@@ -319,6 +319,31 @@ func TestASilentHostHoldsUpOnlyTheCountsThatItMayHave(t *testing.T) {
 	}
 }
 
+func TestUsageHasTheBytesOfAHostThatOutstaysItsCancelledCoflow(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OJ3", Symptom: "usage lacks", Parallel: true}) {
+		return
+	}
+	s := newSite(t, 1, 2)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	s.run("settings", "--retain-for", "1s")
+	c := s.connect("ads")
+	task, cf := c.OnHost(s.socket("h1")), s.register(c, "older")
+	s.kill("c0")
+	s.deliverWithin(task, cf)(12345)
+	s.stop("h1")
+	_ = task.Close()
+	s.start("c0")
+	_, err := c.Cancel(s.within(time.Minute), cf.ID, "")
+	s.must(err)
+	eventually(time.Minute, func() bool { _, err := c.Get(s.within(time.Minute), cf.ID); return err != nil })
+	s.start("h1")
+	s.awaitReady("h1")
+	if !eventually(4*time.Second, func() bool { return strings.Contains(s.run("usage", "--csv"), "12345") }) {
+		t.Error("usage lacks the bytes")
+	}
+}
+
 func (s *site) awaitQuota(task *client.Client) {
 	for ctx := s.within(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		cf, err := task.Register(ctx, client.Registration{Provisional: true})

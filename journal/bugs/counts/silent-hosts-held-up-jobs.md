@@ -16,6 +16,9 @@ A ticket that is redeemed meanwhile stays in doubt, and the log passes that on t
 
 **Cost.** The answer to a registration, a seal or a cancel can now lack more than a second of its count. The first two say so, and the last says only that it is a lower bound.
 
-**What is left.** Clients of release 0.3.0, and programs that call the API without the new field, wait as before. A ticket that the leader has adopted is in doubt only once it is redeemed, and a second failover just after a redemption forgets the doubt.
+**What is left.** Clients of release 0.3.0, and programs that call the API without the new field, wait as before, so their coflows can still be abandoned (OJ4). A ticket that the leader has adopted is in doubt only once it is redeemed, and a second failover just after a redemption forgets the doubt.
+
+If a host stays away for `retain-for` after a cancel, `usage` never gets the bytes that only it knows (OJ3). An independent tester found both. We keep the cancel, since an abandoned coflow loses them too, and flows that nobody can stop are worse.
+`TestUsageHasTheBytesOfAHostThatOutstaysItsCancelledCoflow` is expected to fail.
 
 **Test.** `TestASilentHostHoldsUpOnlyTheCountsThatItMayHave` in `test/disks`. The tester's two scripts pass.
