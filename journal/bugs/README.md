@@ -696,6 +696,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC8: `explain` blamed the sender for a cut path](scheduling/explain-blamed-a-sender-for-a-cut.md)
 - 2027-01-09 [OE2: In place, `explain` blamed the network for a slow reader](scheduling/explain-blamed-the-network-for-a-slow-reader.md)
 - 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
+- 2027-01-09 [A starved flow waits just over 10 s (RG6, open)](scheduling/a-starved-flow-waits-just-over-10-s.md)
 
 ## Counts and endings of coflows
 

@@ -241,11 +241,19 @@ func TestATenantIsPaidForTheTimeThatAFaultWentUnnoticed(t *testing.T) {
 	}
 }
 
-func TestNoFlowGoesWithoutAByteForLong(t *testing.T) {
+func TestNoFlowGoesWithoutAByteForLong(t *testing.T) { wantAByteWithin(t, longestIdle+200*ms) }
+
+func TestEachFlowGetsAByteInEveryTenSeconds(t *testing.T) {
+	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "RG6", Symptom: "has been still for"}) {
+		wantAByteWithin(t, 10*time.Second)
+	}
+}
+
+func wantAByteWithin(t *testing.T, limit time.Duration) {
 	s := newFanOut(t, coflow.Egress, 1)
 	s.messages(2*longestIdle, func() {
 		for _, out := range s.flows {
-			if s.stall(out) > longestIdle+200*ms {
+			if s.stall(out) > limit {
 				t.Fatalf("%v has been still for %v", out.Key, s.stall(out))
 			}
 		}
