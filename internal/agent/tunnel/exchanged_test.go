@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"io"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -14,6 +15,9 @@ import (
 func TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow(t *testing.T) {
 	t.Parallel()
 	t.Run("after an answer", func(t *testing.T) {
+		if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes"}) {
+			return
+		}
 		b, near, _ := exchangeOnce(t)
 		b.check(must(b.Inject(b.ctx, fault.RestartAgent, 1))())
 		b.expectReset("the client", near)
@@ -34,6 +38,17 @@ func TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow(t *testing.T) {
 		passByte(near, far)
 		b.expectRestartToLeave(client.Unverified)
 	})
+}
+
+// QJ1. The client has read all that it was given, which is only a part of the answer.
+func TestADownloadThatIsCutFailsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b, _, far := exchangeOnce(t)
+	b.check(syscall.Kill(b.AgentPID(1), syscall.SIGSTOP))
+	must(far.Write([]byte("the rest")))
+	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
+	b.sealEntrance()
+	b.expectFailure("broke before all its bytes")
 }
 
 func exchangeOnce(t *testing.T) (b *testbed, near, far *net.TCPConn) {

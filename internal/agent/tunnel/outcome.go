@@ -52,10 +52,10 @@ func outcome(err error, mayBeWhole func() bool) error {
 	return err
 }
 
-// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream, or had read all of an answer
+// mayBeWhole reports whether the program of a plain tunnel that has been reset had ended its stream, or had read an answer to its end
 // and written nothing since. Bytes that the first has left unread prove no loss, since it can still read them after the reset.
 func (s *socket) mayBeWhole() bool {
-	return s.drained.Load() || s.written.Load() > 0 && !s.atReset.unread && s.atReset.written <= s.answered.Load()
+	return s.drained.Load() || s.halfClosed.Load() && s.written.Load() > 0 && !s.atReset.unread && s.atReset.written <= s.answered.Load()
 }
 
 // mayBeWhole reports whether a broken binding had taken all that its program wrote.
