@@ -17,6 +17,7 @@ type Guard struct {
 	Enabled bool   `json:"enabled"`
 	Reason  string `json:"reason,omitempty"` // This says why it is not.
 	Denied  bool   `json:"denied,omitempty"` // The agent lacks a capability.
+	Blind   bool   `json:"blind,omitempty"`  // It is enabled, but the agent cannot see programs die.
 }
 
 // Guard says whether this host guards its ports.
@@ -27,7 +28,7 @@ func (s *Service) Guard() Guard {
 	case err != nil:
 		return Guard{Reason: err.Error()}
 	}
-	return Guard{Enabled: true}
+	return Guard{Enabled: true, Blind: deaths.Watch() != nil}
 }
 
 func (s *Service) watchDeaths() {

@@ -30,10 +30,12 @@ func (e *examination) tunnelPorts(ctx context.Context) {
 	defer cancel()
 	switch guard, _ := agent.Guard(ctx); {
 	case guard == nil:
+	case guard.Blind:
+		e.addFinding(check, Warning, "the agent cannot see programs die, so a killed one's tunnel can end cleanly: grant CAP_PERFMON, as the files in deploy/ do")
 	case guard.Enabled:
 		e.addFinding(check, OK, "the agent can tell other users' connections from their owners', even after a reset")
 	case guard.Denied:
-		e.addFinding(check, Warning, "%s, so %s: grant both, as the files in deploy/ do", guard.Reason, risk)
+		e.addFinding(check, Warning, "%s, so %s: grant both, and CAP_PERFMON, as the files in deploy/ do", guard.Reason, risk)
 	default:
 		e.addFinding(check, Skipped, "%s (%s)", risk, guard.Reason)
 	}

@@ -8,7 +8,7 @@
 
 **Cause.** Such an agent [doubts every end](../tunnels/a-blind-agent-vouched-for-an-end.md). But `forward` sealed with `received` once all connections had finished, which overrides a doubt.
 
-**Fix.** It gives no word if an event says that either agent is blind. The client's agent now says so too.
+**Fix.** It gives no word if an event says that either agent is blind. The client's agent now says so too, and `doctor` warns of the missing capability.
 
 **Cost.** Under such agents, its sound coflows are unverified, as the manual already said.
 
