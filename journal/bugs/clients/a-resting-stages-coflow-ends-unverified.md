@@ -21,4 +21,5 @@ Nobody can then fetch under that ticket, and all that was fetched has arrived. A
 
 **What is left.** The agents' evidence still decides if an executor has died or stood still with a ticket, or a fetch has failed.
 
-**Tests.** `aRestingStageIsReceivedOnlyIfEachCopyOfItsTicketIsBack`. In four minutes of `TestResultsUnderRandomFaults` with Spark 4.3, all 947 coflows completed.
+**Tests.** `aRestingStageIsReceivedOnlyIfEachCopyOfItsTicketIsBack`. We also had a real stage lose its cores after some fetches, while an agent's disk was wiped. Its coflow was unverified without the fix and complete with it, in one run each.
+Four minutes of `TestResultsUnderRandomFaults` passed both with and without the fix, so that shows only that it broke nothing. We did not run the whole soak.
