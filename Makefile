@@ -46,7 +46,7 @@ test-stress:
 	go test -count=1 -v -timeout 1h ./test/e2e -run 'Floods|Replaced' -long
 
 # audit checks the promises from outside: one run under random faults, and then the scripted stories. See test/audit/README.md.
-# It needs seven cores to itself, and is not part of test-all. As root, AUDIT_IN_PLACE=1 adds connections in place.
+# It needs root and seven cores to itself, and is not part of test-all. AUDIT_IN_PLACE=1 adds connections in place.
 SEED ?= 1
 audit:
 	@status=0; test/audit/run . $(SEED) || status=$$?; AUDIT_STORY=all test/audit/run . 2 || status=$$?; exit $$status
