@@ -15,6 +15,6 @@
 | Wait until nothing is unsaved. | A trickle that is no burst would hold the drain up for ever. |
 | Wait for what the last busy report had counted. | We built this first. It missed a tunnel's last bytes in 1 of 20 runs. |
 
-**Cost.** A drain takes a few reports longer. While a draining host has unregistered traffic, the log gets up to ten more entries a second. Before `upgrade finish`, nothing waits.
+**Cost.** Beside trickles, bursts or `--release`, a drain took 1.5 to 2.6 s, where it had taken 1 s. While a draining host has unregistered traffic, the log gets up to ten more entries a second. Before `upgrade finish`, nothing waits.
 
 **Tests.** `TestADrainedHostsUsageIsInTheLog` and `TestADrainWaitsForItsBytesButNotForALaterTrickle`.
