@@ -155,6 +155,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Idle tenants shrank a busy one's windows (RF6)](tunnels/idle-tenants-shrank-a-busy-ones-windows.md)
 - 2027-01-09 [A busy leader passed for none](tunnels/a-busy-leader-passed-for-none.md)
 - 2027-01-09 [A late dial leaves a doubt (RG2, open)](tunnels/a-late-dial-leaves-a-doubt.md)
+- 2027-01-09 [A held close fails a pool's request (QJ2, open)](tunnels/a-held-close-fails-a-pools-request.md)
 - 2027-01-09 [A server that stopped in good order failed its block (QG4, open)](tunnels/a-server-that-stopped-in-good-order-failed-its-block.md)
 
 ## Connections in place

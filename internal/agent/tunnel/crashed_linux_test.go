@@ -118,3 +118,23 @@ os._exit(143)
 		b.check(err)
 	}
 }
+
+// A pool looks for its server's close before it reuses a connection.
+func TestAClientCanSeeItsServersCloseAtOnce(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QJ2", Symptom: "was held back", Parallel: true}) {
+		return
+	}
+	needDeaths(t)
+	b := newTestbed(t)
+	entrance, target := b.open(b.request()), b.listenPlain(allowedPort)
+	for range 20 {
+		near, far := b.connect(entrance, target)
+		began := time.Now()
+		b.check(far.Close())
+		must(io.ReadAll(near))
+		if time.Since(began) < 12*time.Millisecond {
+			return
+		}
+	}
+	t.Error("every close was held back")
+}

@@ -19,6 +19,6 @@
 | no wait | 0 of 30 | 3.1 ms |
 | **20 ms** | 30 of 30 | 25.0 ms |
 
-**Still open** for a program that takes longer over its exit, as on crowded cores. We did not measure Java's.
+**Still open** for a program that takes longer over its exit, as on crowded cores. An independent tester saw Go's panic 16 times of 16, and a Java server's exception in none of 16.
 
 **Tests.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel` and `TestAGoServerThatPanicsResetsItsTunnel`. `TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel` is expected to fail.
