@@ -84,13 +84,20 @@ class Limits(unittest.IsolatedAsyncioTestCase):
             with self.subTest(state=state, forgotten=forgotten):
                 self.assertEqual(await self.tickets_tried(state, forgotten), ["own", "standing" if state == "failed" else "own"])
 
+    @mock.patch.object(_scheduler, "KEEP_ALIVE_SECONDS", 0.01)
+    async def test_a_run_outlives_a_forgotten_coflow_only_if_that_can_have_timed_out(self):
+        """QJ3."""
+        self.assertEqual(await self.tickets_tried(None, True), ["own", "own"])
+        with mock.patch.object(_scheduler, "KEPT_ALIVE_MS", 1):
+            self.assertEqual(await self.tickets_tried(None, True), ["own", "standing"])
+
     async def tickets_tried(self, state, forgotten):
         looks, tried = [], []
 
         def agent(path, body):
             if path.startswith("/v1/wait"):
                 looks.append(path)
-                if forgotten and len(looks) > 1:
+                if state is None or (forgotten and len(looks) > 1):
                     raise Error("coflow_closed", "there is no such coflow")
             return {"id": 1, "ticket": "own", "standing_ticket": "standing", "state": state}
 

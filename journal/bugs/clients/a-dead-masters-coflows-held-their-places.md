@@ -16,6 +16,9 @@ The agent could instead have cancelled when a master's connection closed. That m
 **GF5 in Dask is fixed.** A worker whose ticket is refused asks again. If the coflow has ended and was not cancelled, the run goes on in the standing one. The scheduler remembers a cancellation, which the coordinators forget after five minutes.
 We staged a cut of the master's host with a time-out of 6 s. The jobs gave the right result, in place and through tunnels. The test is `test_a_run_outlives_its_coflow_unless_that_was_cancelled`.
 
+**QJ3.** An independent tester showed that a shuffle then went on if its cancelled coflow was forgotten before the next keep-alive. A forgotten coflow now counts as abandoned only after ten minutes without one.
+A cancellation can still be missed if it is made and forgotten within so long a cut. The test is `test_a_run_outlives_a_forgotten_coflow_only_if_that_can_have_timed_out`.
+
 **In Flink we undid the fix.** We built [the same recovery](a-dead-masters-coflows-held-their-places.patch), and one of three staged jobs failed. We had assumed that an agent refuses an ended coflow's ticket. But it can open a tunnel first, and learn of the end just afterwards. Dask then sends again, while Flink fails a task, and by default its job.
 A lost job is worse than places that an operator can free, so a dead JobManager's coflows wait for 24 hours again. That is open as part of U19. It has no test, which would have to wait for over ten minutes.
 

@@ -8,7 +8,7 @@ import functools
 import itertools
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
@@ -49,7 +49,8 @@ class Run:
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
         self.dropped: asyncio.Future[Any] = asyncio.Future()  # It is done once Dask has no more use for this run.
-        self._was_cancelled = False  # The coordinators soon forget that.
+        self._kept_at = time.monotonic()  # The idle time-out has begun no earlier.
+        self._state = "active"  # The first ending that was heard, since the coordinators soon forget it.
         self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
@@ -71,8 +72,19 @@ class Run:
             await asyncio.sleep(KEEP_ALIVE_SECONDS)
             if self.holds_a_place:
                 with contextlib.suppress(Error, OSError):
-                    found = await asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]})
-                    self._was_cancelled |= found["state"] == "cancelled"
+                    asked_at = time.monotonic()
+                    await self._note_state(asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]}))
+                    self._kept_at = asked_at
+
+    async def _note_state(self, answer: Awaitable[dict[str, Any]]) -> None:
+        try:
+            state = (await answer)["state"]
+        except Error as error:
+            if error.code != "coflow_closed":
+                raise
+            state = "failed" if time.monotonic() - self._kept_at >= KEPT_ALIVE_MS / 1000 else "cancelled"
+        if self._state == "active" or state == "active":
+            self._state = state
 
     async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         attempt = functools.partial(self._client._call_once, path, body)
@@ -109,13 +121,8 @@ class Run:
 
     async def _has_outlived_its_coflow(self) -> bool:
         """The leader takes a scheduler that it cannot hear for a dead one."""
-        try:
-            found = await self._call("/v1/wait", {"id": self._admission.result()["id"]})
-        except Error as error:
-            if error.code != "coflow_closed":
-                raise
-            return not self._was_cancelled
-        return found["state"] not in ("active", "cancelled")
+        await self._note_state(self._call("/v1/wait", {"id": self._admission.result()["id"]}))
+        return self._state not in ("active", "cancelled")
 
     def end(self, outcome: str) -> asyncio.Future[Error | None]:
         """Seals the coflow if the barrier has passed, and otherwise cancels it. The result tells if someone else has cancelled it."""
