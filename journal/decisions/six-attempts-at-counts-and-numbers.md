@@ -21,7 +21,11 @@ Six wrong answers each had a fix left to try. We built a small prototype of each
 
 ## Where no fix is possible
 
-A second reader has yet to check these arguments. Each covers its bug's marked test, and not the whole bug. All marks stay.
+A second reader accepted these for the marked tests of N30, N32 and T346, and **rejected the other three.** All marks stay.
+
+- A73: no promise sets a deadline without a majority, so a success may wait for a leader.
+- D60: the marked test asks for different numbers, and not higher ones. Our own prototype passes it.
+- VB13: none of the nine promises says that a host must take a new ticket with no leader. That is a trade-off.
 
 **N30, N32 and A73, with no witness.** No coordinator and no other agent runs. A flow moves within one host, which then loses its memory, its tasks, and either its disk or all that a hung disk had not synced.
 In a second run, the host fails in the same way before the flow begins. Every node that is left has the same state in both, and so answers alike.

@@ -4,6 +4,7 @@ package disks
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -243,7 +244,21 @@ func TestANewLeaderThatHearsNoHostForLongShowsNoOldCount(t *testing.T) {
 	failOverWithALateHost(t, 50*time.Second, "c0", "h1")
 }
 
+func TestACancelsAnswerHasWhatOnlyALateHostKnows(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OJ3", Symptom: "the new leader shows 0 bytes of 400000: <nil>", Parallel: true}) {
+		return
+	}
+	cancel := func(c *client.Client, ctx context.Context, id client.ID) (client.Coflow, error) {
+		return c.Cancel(ctx, id, "")
+	}
+	askWhileAHostIsLate(t, cancel, time.Minute, "c0", "h1")
+}
+
 func failOverWithALateHost(t *testing.T, away time.Duration, nodes ...string) {
+	askWhileAHostIsLate(t, (*client.Client).Get, away, nodes...)
+}
+
+func askWhileAHostIsLate(t *testing.T, ask func(*client.Client, context.Context, client.ID) (client.Coflow, error), away time.Duration, nodes ...string) {
 	const size = 100_000
 	s := newSite(t, 1, 2)
 	d := s.onDrive("c0", 256<<20)
@@ -265,7 +280,7 @@ func failOverWithALateHost(t *testing.T, away time.Duration, nodes ...string) {
 	s.start("c0")
 	s.awaitReady("c0")
 	defer time.AfterFunc(away, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
-	if shown, err := c.Get(s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
+	if shown, err := ask(c, s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
 		t.Errorf("the new leader shows %d bytes of %d: %v", shown.Service, 4*size, err)
 	}
 }

@@ -15,6 +15,7 @@ A cancel goes ahead too. Its count is a lower bound that rises when the host ret
 A ticket that is redeemed meanwhile stays in doubt, and the log passes that on to the next leader.
 
 **Cost.** The answer to a registration, a seal or a cancel can now lack more than a second of its count. The first two say so, and the last says only that it is a lower bound.
+A second reader ruled that this breaks `service_rollback`, flagged or not, as does the answer to a wait. It is part of OJ3, and `TestACancelsAnswerHasWhatOnlyALateHostKnows` is expected to fail.
 
 **What is left.** Clients of release 0.3.0, and programs that call the API without the new field, wait as before, so their coflows can still be abandoned (OJ4). A ticket that the leader has adopted is in doubt only once it is redeemed, and a second failover just after a redemption forgets the doubt.
 
