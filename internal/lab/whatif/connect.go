@@ -2,6 +2,7 @@ package whatif
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
-// Agents report what each port has carried, and not who sent what to whom. The fabric never blocks, so the ports' totals
+// Agents report what each port has carried, and not who sent what to whom. Unless an uplink is full, the ports' totals
 // decide most of a coflow's time. This file makes up flows that have those totals.
 
 // A port is what one coflow sent or received on one host, or a piece of that.
@@ -22,14 +23,33 @@ type port struct {
 }
 
 // connect makes up flows that give each sender and receiver its total, and returns them in order of their waves.
-func connect(senders, receivers []port) []workload.Flow {
+func connect(senders, receivers []port, racks workload.Racks) []workload.Flow {
 	senders = reconcile(senders, total(receivers))
 	if len(senders) == 0 {
 		return nil
 	}
 
+	// Only the bytes that must have crossed an uplink do so, or rack-local jobs would seem to be held up by one.
+	var flows []workload.Flow
+	receivers = slices.Clone(receivers)
+	if racks.Hosts > 0 {
+		flows = pairWithinRacks(senders, receivers, racks)
+	}
+	flows = merge(untangle(append(flows, pair(senders, receivers)...)))
+
+	opens := [2]map[coflow.Host]time.Duration{openings(senders), openings(receivers)}
+	for i := range flows {
+		f := &flows[i]
+		f.After = max(opens[coflow.Egress][f.Src], opens[coflow.Ingress][f.Dst])
+	}
+	slices.SortStableFunc(flows, func(a, b workload.Flow) int { return cmp.Compare(a.After, b.After) })
+	return flows
+}
+
+// pair makes flows until the senders' or the receivers' bytes run out.
+func pair(senders, receivers []port) []workload.Flow {
 	// Senders take turns while each receiver is filled, so that every receiver hears from as many as it had flows.
-	var supply, demand []port
+	var demand []port
 	for _, r := range receivers {
 		demand = append(demand, r.split(len(senders))...)
 	}
@@ -42,15 +62,27 @@ func connect(senders, receivers []port) []workload.Flow {
 			turns[turn] = append(turns[turn], piece)
 		}
 	}
-	supply = slices.Concat(turns...)
-	flows := merge(untangle(match(supply, demand)))
+	return match(slices.Concat(turns...), demand)
+}
 
-	opens := [2]map[coflow.Host]time.Duration{openings(senders), openings(receivers)}
-	for i := range flows {
-		f := &flows[i]
-		f.After = max(opens[coflow.Egress][f.Src], opens[coflow.Ingress][f.Dst])
+// pairWithinRacks makes the flows that each rack can keep to itself, and takes their bytes from the ports.
+func pairWithinRacks(senders, receivers []port, racks workload.Racks) (flows []workload.Flow) {
+	byRack := [2]map[int][]port{{}, {}}
+	byHost := [2]map[coflow.Host]*port{{}, {}}
+	for side, ports := range [2][]port{coflow.Egress: senders, coflow.Ingress: receivers} {
+		for i, p := range ports {
+			rack := racks.Of(p.host)
+			byRack[side][rack] = append(byRack[side][rack], p)
+			byHost[side][p.host] = &ports[i]
+		}
 	}
-	slices.SortStableFunc(flows, func(a, b workload.Flow) int { return cmp.Compare(a.After, b.After) })
+	for _, rack := range slices.Sorted(maps.Keys(byRack[coflow.Egress])) {
+		flows = append(flows, merge(untangle(pair(byRack[coflow.Egress][rack], byRack[coflow.Ingress][rack])))...)
+	}
+	for _, f := range flows {
+		byHost[coflow.Egress][f.Src].bytes -= f.Bytes
+		byHost[coflow.Ingress][f.Dst].bytes -= f.Bytes
+	}
 	return flows
 }
 

@@ -140,7 +140,7 @@ func (b *builder) add(c *apiv1.ObservedCoflow) bool {
 	if start > c.RegisteredAt {
 		part = float64(end-start) / float64(end-c.RegisteredAt)
 	}
-	flows := connect(b.ports(c.Senders, start, part), b.ports(c.Receivers, start, part))
+	flows := connect(b.ports(c.Senders, start, part), b.ports(c.Receivers, start, part), b.Workload.Racks)
 	if !known || len(flows) == 0 {
 		return false
 	}

@@ -66,8 +66,14 @@ func TestMadeUpFlowsLoadEveryPortAsTheRealOnesDid(t *testing.T) {
 	}
 	for _, kind := range []string{"peak", "alltoall", "crowded", "habits"} {
 		real := must(workload.Generate(kind, workload.Shape{Hosts: 32, Length: 2 * time.Second, Stretch: 1, Seed: 1}))
-		made := must(New(observe(real))).Workload
-		for i, c := range made.Coflows {
+		status, record := observe(real)
+		made := must(New(status, record)).Workload.Coflows
+		for i, h := range status.Hosts {
+			h.Rack = fmt.Sprint(i / 8) // The hosts keep their numbers.
+			status.Racks = append(status.Racks, &apiv1.Rack{Name: h.Rack, UplinkMbps: 100})
+		}
+		for n, c := range append(made, must(New(status, record)).Workload.Coflows...) {
+			i := n % len(made)
 			if slices.ContainsFunc(c.Flows, func(f workload.Flow) bool { return f.Src == f.Dst }) {
 				t.Fatalf("%s: coflow %d has a flow from a host to itself", kind, i)
 			}
@@ -110,7 +116,7 @@ func TestEnforcingHelpsTheSmallCoflow(t *testing.T) {
 }
 
 func TestBytesThatNoSenderReportedGoToTheOpenFlows(t *testing.T) {
-	got := connect([]port{{host: 0, flows: 1, bytes: 100}, {host: 1, flows: 1, open: 1}}, []port{{host: 2, flows: 2, bytes: 400}})
+	got := connect([]port{{host: 0, flows: 1, bytes: 100}, {host: 1, flows: 1, open: 1}}, []port{{host: 2, flows: 2, bytes: 400}}, workload.Racks{})
 	want := []workload.Flow{{Src: 0, Dst: 2, Bytes: 100}, {Src: 1, Dst: 2, Bytes: 300}}
 	if !slices.Equal(got, want) {
 		t.Errorf("the flows are %+v, want %+v", got, want)

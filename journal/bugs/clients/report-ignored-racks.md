@@ -11,6 +11,10 @@
 **Fix.** The workload has the declared racks. The same case now predicts 2.64 s, and takes 2.8.
 
 **What is left.** A workload's racks are all alike, so unequal uplinks are played with their median, as unequal hosts are. Racks that would need over 2,000 idle hosts to be equal are left out.
-The record does not say which bytes crossed an uplink, so made-up flows can cross more often than the real ones did. The report notes each of these.
+The report notes both.
+
+**A regression of this fix (OJ5).** The record has only ports' totals. Another tester showed that the made-up flows of rack-local jobs crossed the uplinks, for a prediction of 14 times slower.
+Flows are now paired within each rack first. That case now predicts 1.2 s, not 6.4, and takes 0.9. So OG3 is still open for a coflow that crosses both ways: its record is the same as a rack-local one's. A fix needs agents to report what crossed.
+`TestFlowsWithinRacksAreNotPlayedThroughUplinks` shows OJ5, and `TestFlowsThatCrossUplinksBothWaysArePlayedThroughThem` is expected to fail.
 
 **Test.** `TestAFlowIsPlayedThroughTheUplinksThatItCrossed`.
