@@ -58,9 +58,10 @@ func TestModesSwitchUnderARunningFlow(t *testing.T) {
 	flow.finish(t)
 }
 
-// deliver moves a coflow of one flow, and waits until it is complete.
-func (s site) deliver(t *testing.T, tenant string, from, to int, size coflow.Bytes) {
+// deliver moves a coflow of one flow, and waits until it is complete. It returns how long it took to open the flow.
+func (s site) deliver(t *testing.T, tenant string, from, to int, size coflow.Bytes) (late time.Duration) {
 	t.Helper()
+	began := time.Now()
 	cf := s.register(t, tenant)
 	job := s.Client(tenant, from)
 	_, err := job.Seal(t.Context(), cf.ID, client.FirstFlows(1))
@@ -69,12 +70,14 @@ func (s site) deliver(t *testing.T, tenant string, from, to int, size coflow.Byt
 	check(t, err)
 	reader, err := s.Client(tenant, to).Receive(t.Context(), cf.Ticket, client.Flow{})
 	check(t, err)
+	late = time.Since(began)
 	go io.Copy(io.Discard, reader)
 	_, err = writer.Write(make([]byte, size))
 	check(t, err)
 	check(t, writer.Close())
 	_, err = job.Wait(t.Context(), cf.ID)
 	check(t, err)
+	return late
 }
 
 // The record lasts for one term, and a busy machine can end the term of any but a lone coordinator.
@@ -86,9 +89,7 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 		t.Errorf("with nothing observed, report gave %+v", o)
 	}
 	s.admin(t, "settings --mode observe")
-	began := time.Now()
-	s.deliver(t, "ann", 0, 2, 2*coflow.MB)
-	took := time.Since(began) // The simulation repeats how late the job opened its flow, which is less than this.
+	late := s.deliver(t, "ann", 0, 2, 2*coflow.MB) // The simulation repeats how late the job opened its flow.
 	s.deliver(t, "bob", 1, 2, 10*coflow.KB)
 	if o := run(t, s.as(s.Layout.TenantToken("ann"), "report")); o.code != 1 || !strings.Contains(o.err, "administrator") {
 		t.Errorf("a tenant's report gave %+v", o)
@@ -118,8 +119,8 @@ func TestReportPlaysWhatWasObserved(t *testing.T) {
 	var r whatif.Result
 	check(t, json.Unmarshal([]byte(s.admin(t, "report --json")), &r))
 	ann := r.Tenants["ann"]
-	if ms := ann.Enforced.Mean; ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ms < 800 || ms > float64(830+took.Milliseconds()) {
-		t.Errorf("2 MB take 800 ms at 20 Mbps, the real job took %v, and the report is %+v", took, r)
+	if ms := ann.Enforced.Mean; ann.Coflows != 1 || r.Tenants["bob"].Coflows != 1 || ms < 800 || ms > float64(1000+late.Milliseconds()) {
+		t.Errorf("2 MB take 800 ms at 20 Mbps, the flow opened after %v, and the report is %+v", late, r)
 	}
 	t.Log(s.admin(t, "report"))
 }
