@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -19,6 +20,13 @@ import (
 func refusal(t *testing.T, c *cluster, ticket string) error {
 	agents := directory.New(c.Members[0].Directory(), nil)
 	return agents.CheckAccess(must(trust.ReadTicket(ticket))(t))
+}
+
+// takenWithNoEpoch reports whether agents would take a ticket if it had been signed before `upgrade finish`.
+func takenWithNoEpoch(t *testing.T, c *cluster, ticket string) bool {
+	agents, claims := directory.New(c.Members[0].Directory(), nil), must(trust.ReadTicket(ticket))(t)
+	claims.Epoch = 0
+	return agents.CheckAccess(claims) == nil
 }
 
 // U26
@@ -74,7 +82,7 @@ func TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone(t *testing.T) {
 	}
 	must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: issuertest.Name}))(t)
 	for i, ticket := range tickets {
-		if refusal(t, c, ticket) == nil {
+		if refusal(t, c, ticket) == nil || takenWithNoEpoch(t, c, ticket) {
 			t.Errorf("agents take ticket %d", i)
 		}
 	}
@@ -82,14 +90,27 @@ func TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone(t *testing.T) {
 
 // GF2
 func TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore(t *testing.T) {
-	removeAfterTwoRestores(t, false)
+	c, ticket := removeAfterTwoRestores(t, false)
+	if takenWithNoEpoch(t, c, ticket) {
+		t.Error("agents take it with no epoch")
+	}
 }
 
 func TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn(t *testing.T) {
 	removeAfterTwoRestores(t, true)
 }
 
-func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) {
+func TestRemovingAnIssuerVoidsAnUndoneReturnsTicketsFromBeforeTheUpgrade(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GF2", Symptom: "with no epoch", Parallel: true}) {
+		return
+	}
+	c, ticket := removeAfterTwoRestores(t, true)
+	if takenWithNoEpoch(t, c, ticket) {
+		t.Error("agents take it with no epoch")
+	}
+}
+
+func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) (*cluster, string) {
 	t.Parallel()
 	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
 	ctx, admin, removal := patient(t), connect(t, c, "admin"), &apiv1.RemoveIssuerRequest{Name: issuertest.Name}
@@ -106,6 +127,7 @@ func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) {
 	if refusal(t, c, ticket) == nil {
 		t.Error("agents take the ticket")
 	}
+	return c, ticket
 }
 
 // GC1

@@ -20,3 +20,5 @@ An agent refuses an unlisted ticket only if that is of an earlier epoch than its
 **Cost.** The restore itself voids the tickets of rules that were set after the backup, and ends their connections. Both fields are of protocol 13, so tickets from before `upgrade finish` have only the revocations, and a restored cluster lists nothing until then.
 
 **Tests.** `TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone` and `TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore`. For the rest, `TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn`, and `TestARestoreVoidsOnlyTheJWTsTicketsThatNoRemovalCould` on real processes.
+An independent reader showed that the list hid a missing revocation from the first two, so they now also try each ticket with no epoch.
+`TestRemovingAnIssuerVoidsAnUndoneReturnsTicketsFromBeforeTheUpgrade` is expected to fail.
