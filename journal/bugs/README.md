@@ -155,6 +155,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Idle tenants shrank a busy one's windows (RF6)](tunnels/idle-tenants-shrank-a-busy-ones-windows.md)
 - 2027-01-09 [A busy leader passed for none](tunnels/a-busy-leader-passed-for-none.md)
 - 2027-01-09 [A late dial leaves a doubt (RG2, open)](tunnels/a-late-dial-leaves-a-doubt.md)
+- 2027-01-09 [An open in a cut leaves a doubt (RG3, open)](tunnels/an-open-in-a-cut-leaves-a-doubt.md)
 - 2027-01-09 [A held close fails a pool's request (QJ2, open)](tunnels/a-held-close-fails-a-pools-request.md)
 - 2027-01-09 [A server that stopped in good order failed its block (QG4, open)](tunnels/a-server-that-stopped-in-good-order-failed-its-block.md)
 
@@ -405,6 +406,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [EE7: A sound Spark stage's coflow can end unverified](clients/a-resting-stages-coflow-ends-unverified.md)
 - 2027-01-09 [`forward` waited out an outage (QH4)](clients/forward-waited-out-an-outage.md)
 - 2027-01-09 [A break in TLS fails the next exchange (QH2, open)](clients/a-break-in-tls-fails-the-next-exchange.md)
+- 2027-01-09 [A stopped copy had no upgrade step (QH3)](clients/a-stopped-copy-had-no-upgrade-step.md)
 - 2027-01-09 [`send` answers for an outer pipeline (QH5, open)](clients/send-answers-for-an-outer-pipeline.md)
 - 2027-01-09 [`forward` vouched for a killed program (QH7)](clients/forward-vouched-for-a-killed-program.md)
 - 2027-01-09 [The connectors of 0.3.0 wait out an outage (QH6)](clients/old-connectors-wait-out-an-outage.md)

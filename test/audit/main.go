@@ -77,6 +77,7 @@ func main() {
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
 		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
+	p.Encrypt = p.Encrypt && !p.InPlace // Agents that encrypt refuse every claim.
 	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
 	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-in-place-again.md.
 	p.BusyCores = setting("BUSY_CORES", false)

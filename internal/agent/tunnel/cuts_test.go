@@ -179,3 +179,15 @@ func TestAResetAfterAMoveLeavesTheEarlierCoflowUnverifiedIfItsExitHasDied(t *tes
 	b.expectUnverified(b.coflow)
 	b.expectState(next, client.Failed, client.Unverified)
 }
+
+func TestAnOpenThatMeetsACutLeavesNoDoubt(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RG3", Symptom: "open ended with no client", Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	mend := b.prepareCut()()
+	b.order(tunnel.OpOpen, 1, b.coflow)
+	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.check(mend())
+	b.expectCompletes(b.coflow)
+}
