@@ -221,3 +221,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Rates in place, with grants that expire](measurements/rates-in-place-with-expiring-grants.md)
 - 2027-01-09 [A reader of the rules for ends, counts and grants](measurements/a-reader-of-the-rules-for-ends-counts-and-grants.md)
 - 2027-01-09 [A second reading of changed tests and four proofs](measurements/a-second-reading-of-changed-tests-and-four-proofs.md)
+- 2027-01-09 [A record of all promises](measurements/a-record-of-all-promises.md)

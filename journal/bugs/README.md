@@ -156,6 +156,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A busy leader passed for none](tunnels/a-busy-leader-passed-for-none.md)
 - 2027-01-09 [A late dial leaves a doubt (RG2, open)](tunnels/a-late-dial-leaves-a-doubt.md)
 - 2027-01-09 [An open in a cut leaves a doubt (RG3, open)](tunnels/an-open-in-a-cut-leaves-a-doubt.md)
+- 2027-01-09 [A short cut fails a pool's coflow (RK2, open)](tunnels/a-short-cut-fails-a-pools-coflow.md)
 - 2027-01-09 [A held close fails a pool's request (QJ2, open)](tunnels/a-held-close-fails-a-pools-request.md)
 - 2027-01-09 [A server that stopped in good order failed its block (QG4, open)](tunnels/a-server-that-stopped-in-good-order-failed-its-block.md)
 
@@ -759,6 +760,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [N30, N32, T346, U9, N110, N111: Counts that stay short or late](counts/counts-that-stay-short.md)
 - 2027-01-09 [C132, VF3: A leader that did not know gave up after 10 s](counts/a-leader-that-did-not-know-gave-up.md)
 - 2027-01-09 [OG1, OG2, OJ3, OJ4: Silent hosts held up jobs that needed no count](counts/silent-hosts-held-up-jobs.md)
+- 2027-01-09 [A continuation inherits too little (RK1, open)](counts/a-continuation-inherits-too-little.md)
 - 2027-01-09 [A young ticket from an outage completed with no count](counts/a-young-ticket-completed-with-no-count.md)
 - 2027-01-09 [RG1: A retry after the completion is in no count](counts/a-late-retry-is-in-no-count.md)
 - 2027-01-09 [RG5, RG4: Finished coflows of streams keep their slots in an outage](counts/finished-streams-keep-their-slots.md)

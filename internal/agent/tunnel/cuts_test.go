@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"errors"
 	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -190,4 +191,20 @@ func TestAnOpenThatMeetsACutLeavesNoDoubt(t *testing.T) {
 	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
 	b.check(mend())
 	b.expectCompletes(b.coflow)
+}
+
+func TestAPooledRequestSitsOutAShortCut(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RK2", Symptom: "connection reset", Parallel: true}) {
+		return
+	}
+	b := newPoolbed(t, 0)
+	cut := b.prepareCut()
+	near, _ := b.dial(1, b.coflow)
+	mend := cut()
+	must(near.Write([]byte{1}))
+	b.check(near.SetReadDeadline(time.Now().Add(30 * time.Second)))
+	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the client gets %v during the cut", err)
+	}
+	b.check(mend())
 }
