@@ -504,3 +504,31 @@ func (s *site) carryWithin(task *client.Client, cf client.Coflow, id client.Flow
 	go func() { _, err := io.ReadAll(r); told <- err }()
 	return told
 }
+
+func TestAContinuationInheritsWhatWasCountedAfterTheEnd(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RK1", Symptom: "inherits only", Parallel: true}) {
+		return
+	}
+	const size = 12345
+	s := newSite(t, 1, 2)
+	s.start("c0", "h1")
+	s.awaitReady("c0", "h1")
+	c := s.connect("ads")
+	task, cf := c.OnHost(s.socket("h1")), s.register(c, "first")
+	s.kill("c0")
+	s.deliverWithin(task, cf)(size)
+	s.stop("h1")
+	_ = task.Close()
+	s.start("c0")
+	_, err := c.Cancel(s.within(time.Minute), cf.ID, "")
+	s.must(err)
+	s.start("h1")
+	if !eventually(time.Minute, func() bool { shown, _ := c.Get(s.within(time.Minute), cf.ID); return shown.Service == size }) {
+		t.Fatal("the count does not rise when the host returns")
+	}
+	next, err := c.Register(s.within(time.Minute), client.Registration{Name: "second", Continues: "first"})
+	s.must(err)
+	if next.Inherited < size {
+		t.Errorf("it inherits only %d of %d bytes", next.Inherited, size)
+	}
+}

@@ -10,4 +10,4 @@
 
 **Still open;** no fix was built. The log's late counts would have to carry the busiest port too.
 
-**Test.** None yet.
+**Test.** `TestAContinuationInheritsWhatWasCountedAfterTheEnd` is expected to fail.
