@@ -49,12 +49,23 @@ type Call struct {
 	Coflow coflow.ID `json:"coflow,omitempty"` // what was asked about, or what a Register got
 	Flows  int       `json:"flows,omitempty"`  // a Seal names flows 0 to Flows-1
 
+	// Entrances says that a Register was for connections. Without it the coflow is one of streams.
+	Entrances bool `json:"entrances,omitempty"`
+	// Attempts has the least attempt that a Seal needs of a flow. Any attempt will do for a flow that is not in it.
+	Attempts map[coflow.FlowID]uint32 `json:"attempts,omitempty"`
+	// Received says that a Seal passed on the receivers' word that they have all their bytes.
+	Received bool `json:"received,omitempty"`
+	// AcceptBroken says that a Seal's job has made up for the connections that broke.
+	AcceptBroken bool `json:"accept_broken,omitempty"`
+
 	State      coflow.State  `json:"state,omitempty"`
 	Sealed     bool          `json:"sealed,omitempty"`  // as a Get showed
 	Service    coflow.Bytes  `json:"service,omitempty"` // as a Get or a Wait showed
 	Exact      bool          `json:"exact,omitempty"`   // The coflow had ended, and that count was no lower bound.
 	Reason     string        `json:"reason,omitempty"`  // for a refusal, an error or a failed coflow
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Withheld says that a Get or a Wait showed a state and no count. Service then means nothing.
+	Withheld bool `json:"withheld,omitempty"`
 	// Home is the host whose agent gave a Register its provisional ticket, if one did.
 	Home *coflow.Host `json:"home,omitempty"`
 	// Entrance is the host that a Register named as one, if any.
