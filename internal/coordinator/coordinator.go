@@ -32,7 +32,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/control"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -105,7 +104,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 	if options.Completed == nil {
 		options.Completed = func(survey.Completion) {}
 	}
-	if _, err := registry.New().Apply(wallTime(), seed(node.Cluster, compat.Newest)); err != nil {
+	if _, err := registry.New().Apply(wallTime(), seed(node.Cluster)); err != nil {
 		return nil, fmt.Errorf("no cluster could form from the configuration: %w", err)
 	}
 	listeners, err := listen(node.Self.ListenAPI, node.Self.ListenAgents, node.Self.ListenRaft)

@@ -105,7 +105,7 @@ func (c *Coordinator) Directory() wire.Directory { return c.directory() }
 func (c *Coordinator) TakeOlderState(removed string) error {
 	defer c.state.lock()()
 	data, err := proto.MarshalOptions{}.MarshalAppend(c.state.registry.Snapshot().Encode(), &storev1.Registry{
-		Setup: &storev1.Configure{Protocol: uint32(compat.Oldest)},
+		Setup: &storev1.Configure{Protocol: uint32(compat.Committed - 1)},
 		Usage: []*storev1.Usage{{Day: 1, Tenant: removed, Bytes: 5}},
 	})
 	if err != nil {

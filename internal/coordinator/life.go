@@ -57,7 +57,7 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 	for tries := 1; tries < foundingTries && slices.ContainsFunc(members, slow); tries++ {
 		members = c.showMembers(ctx)
 	}
-	first := seed(c.node.Cluster, foundingProtocol(members))
+	first := seed(c.node.Cluster)
 	first.Epoch = max(newEpoch(), c.formed.epoch+1)
 	first.Life = coflow.Life(first.Epoch)
 	if slices.ContainsFunc(members, (*apiv1.Member).GetFormedBefore) {

@@ -17,7 +17,7 @@ import (
 )
 
 // seed is a new cluster's first command. Tenants are numbered in the file's order, from 0.
-func seed(file *config.Cluster, protocol compat.Protocol) registry.Configure {
+func seed(file *config.Cluster) registry.Configure {
 	stored := func(hashes []trust.TokenHash) (tokens []registry.TokenHash) {
 		for _, hash := range hashes {
 			tokens = append(tokens, hash)
@@ -25,7 +25,7 @@ func seed(file *config.Cluster, protocol compat.Protocol) registry.Configure {
 		return tokens
 	}
 	c := registry.Configure{
-		Protocol: protocol,
+		Protocol: compat.Newest,
 		Settings: new(file.Settings.Core()),
 		Limits: &registry.Limits{
 			Active: file.Admission.MaxActive, TenantQueued: file.Admission.MaxQueued,

@@ -22,7 +22,6 @@ type stateMachine struct {
 	clockJumps   clockJumps
 	busy         atomic.Int64 // the time spent in Apply
 	arena        registry.Arena
-	spoken       atomic.Bool // Some entry or snapshot was in a protocol that this build still speaks.
 
 	written  atomic.Pointer[chan struct{}] // closed by the end of the latest write; see registrylock.go
 	changing sync.Mutex                    // comes before mu, for whoever needs the registry alone
@@ -116,7 +115,6 @@ func (m *stateMachine) decodeAll(entries []replica.Entry) []decodedEntry {
 	m.arena.Reset()
 	all := make([]decodedEntry, len(entries))
 	for i, e := range entries {
-		m.noteProtocol(e.Data)
 		if decoded, is := e.Decoded.(decodedEntry); is {
 			all[i] = decoded
 		} else {
@@ -159,7 +157,6 @@ func (m *stateMachine) Restore(from io.Reader) error {
 		return err
 	}
 	defer m.lock()()
-	m.noteProtocol(data)
 	m.registry = restored
 	m.publish()
 	return nil

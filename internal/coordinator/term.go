@@ -115,7 +115,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 			return
 		}
 	}
-	for t.takeLeap() != nil || t.regainAgents() != nil || t.skipLostNumbers() != nil {
+	for t.raiseProtocol() != nil || t.regainAgents() != nil || t.skipLostNumbers() != nil {
 		if !clock.Pause(ctx, time.Second) {
 			return
 		}

@@ -76,36 +76,12 @@ func checkAbsent(hosts []*apiv1.Host, led time.Duration) error {
 	return nil
 }
 
-func (m *stateMachine) noteProtocol(stored []byte) {
-	if !m.spoken.Load() && len(stored) > 0 && registry.WrittenIn(stored) >= compat.Oldest {
-		m.spoken.Store(true)
-	}
-}
-
-// leap returns the newest protocol if the registry comes straight from a release that shares none with this build, and else 0.
-// No node can roll back to that release, so the upgrade has nothing to finish.
-func (m *stateMachine) leap() compat.Protocol {
-	if m.spoken.Load() {
-		return 0
-	}
-	return compat.Newest
-}
-
-// takeLeap must come before any other entry of the term.
-func (t *term) takeLeap() (err error) {
-	if protocol := t.state.leap(); protocol != 0 {
-		_, err = t.propose(t.ctx, registry.Configure{Revision: t.Setup().Revision, Protocol: protocol})
+// raiseProtocol brings an earlier release's registry under this one's rules. It must come before any other entry of the term.
+func (t *term) raiseProtocol() (err error) {
+	if setup := t.Setup(); setup.Protocol() < compat.Newest {
+		_, err = t.propose(t.ctx, registry.Configure{Revision: setup.Revision, Protocol: compat.Newest})
 	}
 	return err
-}
-
-// foundingProtocol is the newest protocol that all members of a new cluster are known to speak.
-func foundingProtocol(members []*apiv1.Member) compat.Protocol {
-	protocol := compat.Newest
-	for _, m := range members {
-		protocol = min(protocol, compat.ParseRange(m.Protocols).Newest)
-	}
-	return max(protocol, compat.Oldest)
 }
 
 // showProtocols is empty for an agent that has not said what it speaks.

@@ -155,7 +155,6 @@ func (s *site) expectAllThatWasShownBy(release string) {
 	s.awaitHealth(1)
 	wanted := compat.Newest // No node can roll back to the older releases.
 	if release == protocol12 {
-		wanted = 12
 		if now, then := s.run("usage", "--from", "2027-01-01", "--csv"), string(s.read(stored(release, "usage.csv"))); strings.TrimSpace(now) != strings.TrimSpace(then) {
 			s.Errorf("the usage is\n%s\nand was\n%s", now, then)
 		}

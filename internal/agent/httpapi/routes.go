@@ -32,10 +32,10 @@ func (s *Server) routes() http.Handler {
 // negotiating refuses a caller that has no protocol in common with the agent.
 func negotiating(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		offer := cmp.Or(r.Header.Get(tunnel.ProtocolHeader), fmt.Sprint(compat.Oldest))
-		agreed, err := compat.Agree("the agent", "the caller", compat.ParseRange(offer))
+		offer := cmp.Or(r.Header.Get(tunnel.ProtocolHeader), fmt.Sprint(compat.OldestCaller))
+		agreed, err := compat.Callers().Agree("the agent", "the caller", compat.ParseRange(offer))
 		if err != nil {
-			w.Header().Set(tunnel.ProtocolHeader, compat.Supported().String())
+			w.Header().Set(tunnel.ProtocolHeader, compat.Callers().String())
 			refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: err.Error()})
 			return
 		}

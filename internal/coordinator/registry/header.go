@@ -17,8 +17,9 @@ const firstInProtobuf compat.Protocol = 3
 // WrittenIn returns the protocol of a command or a snapshot, which must not be empty.
 func WrittenIn(data []byte) compat.Protocol { return compat.Protocol(data[0]) }
 
-// Protocol returns the cluster's protocol, in which commands and snapshots are written.
-func (s *Setup) Protocol() compat.Protocol { return max(s.protocol, compat.Oldest) }
+// Protocol returns the protocol by whose rules the next entry is applied. Only a Configure raises it, so an old log
+// replays as it did when it was written, whatever this build speaks.
+func (s *Setup) Protocol() compat.Protocol { return max(s.protocol, compat.OldestStored) }
 
 func appendHeader(dst []byte, protocol compat.Protocol) []byte {
 	return append(dst, byte(protocol))

@@ -86,7 +86,7 @@ func TestANewTenantInheritsNoRowsOfANamesake(t *testing.T) {
 // OB3
 func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
 	r := New()
-	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
+	apply(t, r, 0, Configure{Protocol: compat.Committed - 1, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
 	apply(t, r, day, Use{{Bytes: 5}})
 	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}})
 	if namesake, other := r.CheckNewTenant("t"), r.CheckNewTenant("u"); !errors.Is(namesake, ErrConflict) || other != nil {
@@ -105,7 +105,7 @@ func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
 // OB3
 func TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows(t *testing.T) {
 	r := New()
-	apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
+	apply(t, r, 0, Configure{Protocol: compat.Committed - 1, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
 	apply(t, r, day, Use{{Bytes: 5}})
 	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
@@ -118,7 +118,7 @@ func TestANamesakeThatAnEarlierReleaseMadeInheritsNoRows(t *testing.T) {
 func TestOlderRowsAreWithheldOnlyFromAPossibleNamesake(t *testing.T) {
 	for newcomer, doubtful := range map[string]bool{"b": true, "c": false} {
 		r := New()
-		apply(t, r, 0, Configure{Protocol: compat.Oldest, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "a", Weight: 1}, {ID: 1, Name: "b", Weight: 1}}})
+		apply(t, r, 0, Configure{Protocol: compat.Committed - 1, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "a", Weight: 1}, {ID: 1, Name: "b", Weight: 1}}})
 		apply(t, r, day, Use{{Bytes: 1}, {Tenant: 1, Bytes: 20}})
 		apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{1}, Tenants: []Tenant{{ID: 2, Name: newcomer, Weight: 1}}})
 		apply(t, r, day, Use{{Tenant: 2, Bytes: 300}})

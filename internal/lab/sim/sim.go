@@ -273,7 +273,7 @@ func (s *simulation) newControl() error {
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings, Protocol: compat.Newest}
 	if s.unfinished {
-		setup.Protocol = compat.Oldest
+		setup.Protocol = compat.Committed - 1
 	}
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})

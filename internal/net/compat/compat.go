@@ -1,15 +1,14 @@
 // Package compat says which releases work together.
 //
 // One number, the protocol, covers everything that outlives a process: the messages between nodes and clients, and the
-// coordinators' stored state. A build speaks a range of protocols. The two ends of every connection exchange their
-// ranges, and use the newest protocol that both speak. Stored state keeps to the cluster's protocol, which only the
-// operator raises, once every node speaks a newer one. Until then any node can go back to the previous release.
-// A release that shares no protocol with the previous one replaces it on all nodes at once. It opens what that one
-// stored, and writes in its own protocol from the start. See journal/decisions/one-protocol-a-release.md.
+// coordinators' stored state. The two ends of every connection exchange the ranges of protocols that they speak, and
+// part with an error unless they share one. Nodes speak a single protocol, so a release that raises it replaces the
+// previous one on all nodes. Two things outlive that: stored state, which opens as it is, and the engines' running jobs,
+// whose connectors use the agent's HTTP API.
 //
 // CONTRIBUTING.md says how each format grows, and when a change needs a new number.
 //
-// The reasons are in journal/decisions/upgrades.md.
+// The reasons are in journal/decisions/one-protocol-a-release.md.
 package compat
 
 import (
@@ -24,8 +23,8 @@ type Protocol uint8
 
 // The protocols that this build speaks.
 const (
-	Oldest Protocol = 12
-	Newest Protocol = 13
+	Oldest Protocol = 14
+	Newest Protocol = 14
 )
 
 // Committed is the first protocol in which whatever can change a verdict is committed before it starts.
@@ -33,6 +32,9 @@ const Committed Protocol = 13
 
 // OldestStored is the oldest protocol whose data directories this build opens. Older ones come over by a backup.
 const OldestStored Protocol = 11
+
+// OldestCaller is the oldest protocol in which the agent's HTTP API may be called.
+const OldestCaller Protocol = 13
 
 // ErrIncompatible says that two builds have no protocol in common. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible releases")
@@ -43,6 +45,9 @@ type Range struct{ Oldest, Newest Protocol }
 
 // Supported returns this build's range.
 func Supported() Range { return Range{Oldest, Newest} }
+
+// Callers returns the range that the agent's HTTP API accepts.
+func Callers() Range { return Range{OldestCaller, Newest} }
 
 // Holds reports whether p is in the range.
 func (r Range) Holds(p Protocol) bool { return p != 0 && r.Oldest <= p && p <= r.Newest }
@@ -56,15 +61,20 @@ func (r Range) Common(other Range) (Protocol, bool) {
 // Agree returns the protocol for a connection between this build and one that speaks theirs. Both ends come to the same
 // answer. The error names the two ends by self and other, and says which of them to upgrade.
 func Agree(self, other string, theirs Range) (Protocol, error) {
-	if p, ok := Supported().Common(theirs); ok {
+	return Supported().Agree(self, other, theirs)
+}
+
+// Agree is the function Agree for an end that speaks r.
+func (r Range) Agree(self, other string, theirs Range) (Protocol, error) {
+	if p, ok := r.Common(theirs); ok {
 		return p, nil
 	}
 	older, newer := other, self
-	if theirs.Oldest > Newest {
+	if theirs.Oldest > r.Newest {
 		older, newer = self, other
 	}
 	return 0, fmt.Errorf("%w: %s speaks protocol %v and %s speaks %v; upgrade %s to the release of %s",
-		ErrIncompatible, other, theirs, self, Supported(), older, newer)
+		ErrIncompatible, other, theirs, self, r, older, newer)
 }
 
 // Header gives, in a request to an agent's HTTP API, the range of protocols that the caller speaks, such as "8-9". In the
