@@ -49,7 +49,7 @@ func TestSilenceIsNoAcknowledgement(t *testing.T) {
 		patience = 70 * time.Second
 	}
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: patience + 5*time.Second}))
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, IdleTimeout: patience + 5*time.Second}))
 	b.leaveUnread(b.connect(0, 1), cf)
 	ended, err := b.job.Wait(b.ctx, cf.ID)
 	if ended.State != client.Failed {

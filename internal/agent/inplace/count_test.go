@@ -121,7 +121,7 @@ func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 	for host := range 2 {
 		t.Run(fmt.Sprint(host), func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
-			cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+			cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, IdleTimeout: idle}))
 			p := b.claim(b.connect(0, 1), cf)
 			b.transfer(p.client, p.server, coflow.MB)
 			b.inject(fault.KillAgent, host)

@@ -52,7 +52,7 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 			b := newSlowTestbed(t)
 			p := b.connect(c.from, c.to)
 			b.startCrowd(crowd, c.crowdFrom, c.crowdTo)
-			b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
+			b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{Entrances: []string{"h0"}})))
 			watch := watchGaps(p.client, p.server)
 			b.expectProgress([]*gapWatch{watch}, func() { time.Sleep(span) })
 			got := coflow.Bytes(watch.got.Load())
@@ -105,7 +105,7 @@ func TestEachCoflowOfACrowdMovesEachSecondByUnits(t *testing.T) {
 func (b *testbed) expectCrowdToMove(size int) {
 	p := b.connect(2, 0)
 	watches := b.startCrowd(size, 1, 0)
-	b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})))
+	b.claim(p, must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{Entrances: []string{"h0"}})))
 	b.expectProgress(append(watches, watchGaps(p.client, p.server)), func() { time.Sleep(4 * time.Second) })
 }
 

@@ -86,5 +86,5 @@ func TestAResetAfterAWholeExchangeCompletesItsCoflow(t *testing.T) {
 	b.transfer(p.server, p.client, 100)
 	p.client.SetLinger(0)
 	p.close()
-	b.expectEnd(cf, client.Complete, "")
+	b.expectEnd(cf, allRead, "")
 }

@@ -22,12 +22,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// stateWithin waits for a coflow to end, and returns its state when it has or when the time is up.
+// stateWithin waits for a coflow to end, and returns its state by cluster.Judged when it has or when the time is up.
 func (b *testbed) stateWithin(cf client.Coflow, patience time.Duration) client.State {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	b.job.Wait(ctx, cf.ID)
-	return must(b.job.Get(b.ctx, cf.ID)).State
+	return cluster.Judged(must(b.job.Get(b.ctx, cf.ID)))
 }
 
 func (b *testbed) killAndRestart(hosts ...int) {
@@ -83,7 +83,7 @@ func TestARestartIsNoAcknowledgement(t *testing.T) {
 				b.killAndRestart(hosts...)
 				time.Sleep(2 * time.Second)
 				read := must(io.CopyN(io.Discard, reader, int64(size/2)))
-				if state := b.stateWithin(cf, 8*time.Second); state.Finished() {
+				if state := b.stateWithin(cf, 8*time.Second); state == allRead || state.Finished() {
 					t.Errorf("the coflow is complete, and its reader has had %d of %d bytes", read, size)
 				}
 				must(io.CopyN(io.Discard, reader, int64(size)-read))
@@ -151,7 +151,7 @@ func TestBytesThatWereNeverReadMakeNoCompleteCoflow(t *testing.T) {
 	b.seal(cf)
 	b.expectActive(cf)
 	p.server.Close() // The kernel does the same for a server that crashes.
-	if state := b.stateWithin(cf, 5*time.Second); state == client.Complete {
+	if state := b.stateWithin(cf, 5*time.Second); state == allRead {
 		t.Error("the coflow is complete, and none of its 50,000 bytes was read")
 	}
 }
@@ -187,7 +187,7 @@ func TestANewConnectionDoesNotHideTheClosingOfAnOld(t *testing.T) {
 			}
 			must(io.ReadAll(pairs[0].client))
 			pairs[0].client.Close()
-			if state := b.stateWithin(coflows[0], 10*time.Second); state != client.Complete {
+			if state := b.stateWithin(coflows[0], 10*time.Second); state != allRead {
 				t.Errorf("the first answer was read and its socket closed, and its coflow is %v", state)
 			}
 			if state := b.stateWithin(coflows[1], time.Second); state != client.Active {

@@ -78,7 +78,7 @@ func TestASocketThatIsBoundToItsInterfaceCanBeClaimed(t *testing.T) {
 	must(p.client.Write([]byte{1}))
 	must(p.server.Read(make([]byte, 1)))
 	b.check(errors.Join(p.client.Close(), p.server.Close()))
-	if state := b.stateWithin(cf, time.Minute); state != client.Complete {
+	if state := b.stateWithin(cf, time.Minute); state != allRead {
 		t.Errorf("the coflow is %v", state)
 	}
 }

@@ -46,6 +46,7 @@ func TestMain(m *testing.M) {
 const (
 	serverPort = 8080
 	capacity   = 80 * coflow.Mbps
+	allRead    = cluster.AllRead
 )
 
 // A testbed is some hosts, each in a network namespace and each with a server's port.
@@ -146,7 +147,7 @@ func (b *testbed) check(err error) {
 func (b *testbed) caller(host int) tunnel.Caller { return must(b.Caller(host)) }
 
 func (b *testbed) register() client.Coflow {
-	cf := must(b.job.Register(b.ctx, client.Registration{}))
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 	b.lastRegistered.Store(uint64(cf.ID))
 	return cf
 }
@@ -156,14 +157,14 @@ func (b *testbed) bestEnd(cf client.Coflow) client.State {
 	if uint64(cf.ID) <= b.lastOutlived.Load() { // It has outlived an agent.
 		return client.Unverified
 	}
-	return client.Complete
+	return allRead
 }
 
 // awaitBestEnd waits for a coflow that has been sealed.
 func (b *testbed) awaitBestEnd(ctx context.Context, cf client.Coflow) client.Coflow {
 	b.Helper()
 	ended, err := b.job.Wait(ctx, cf.ID)
-	if ended.State != b.bestEnd(cf) {
+	if cluster.Judged(ended) != b.bestEnd(cf) {
 		b.Fatalf("the coflow is %v (%v), want it %v", ended.State, err, b.bestEnd(cf))
 	}
 	return ended
@@ -243,7 +244,17 @@ func (b *testbed) seal(cf client.Coflow) {
 	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true}))
 }
 
-// complete seals a coflow that has lost nothing, and returns the bytes that it is said to have delivered.
+// sealWithWord is for a test whose programs have checked what they got. The word covers the agents' doubts, but no loss.
+func (b *testbed) sealWithWord(cf client.Coflow) client.Coflow {
+	b.Helper()
+	ended, err := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Received: true})
+	if ended.State != client.Complete {
+		b.Fatalf("coflow %d is %v (%v), want it complete", cf.ID, ended.State, err)
+	}
+	return ended
+}
+
+// complete seals a coflow that has lost nothing without the word, and returns the bytes that it is said to have delivered.
 func (b *testbed) complete(cf client.Coflow) coflow.Bytes {
 	b.Helper()
 	b.seal(cf)
@@ -260,7 +271,7 @@ func (b *testbed) expectEnd(cf client.Coflow, want client.State, words string) {
 	b.Helper()
 	b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true})
 	b.stateWithin(cf, 30*time.Second)
-	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != want || !strings.Contains(ended.Reason, words) {
+	if ended := must(b.job.Get(b.ctx, cf.ID)); cluster.Judged(ended) != want || !strings.Contains(ended.Reason, words) {
 		b.Errorf("the coflow is %v because of %q, want it %v with the words %q", ended.State, ended.Reason, want, words)
 	}
 }

@@ -357,7 +357,7 @@ func TestAPoolsRefusedClaimClosesTheEarlierOne(t *testing.T) {
 	var answer tunnel.Event
 	b.check(json.NewDecoder(pool).Decode(&answer))
 	b.seal(cf)
-	if state := b.stateWithin(cf, 20*time.Second); answer.Code != tunnel.BadToken || state != client.Complete {
+	if state := b.stateWithin(cf, 20*time.Second); answer.Code != tunnel.BadToken || state != allRead {
 		t.Errorf("after %+v the earlier coflow is %v", answer, state)
 	}
 }

@@ -328,7 +328,7 @@ func TestASlowReaderInPlaceKeepsItsCoflow(t *testing.T) {
 	testenv.Long(t)
 	const idle = 5 * time.Second
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, IdleTimeout: idle}))
 	p := b.claim(b.connect(0, 1), cf)
 	must(p.client.Write(make([]byte, 10_000)))
 	for began := time.Now(); time.Since(began) < 2*idle; time.Sleep(100 * time.Millisecond) {
@@ -347,7 +347,7 @@ func TestASlowReaderInAnotherNamespaceKeepsItsTunnelsCoflow(t *testing.T) {
 	b := newTestbedOn(t, netns.Config{}, cluster.Options{Hosts: 3})
 	b.run(1, "nft", fmt.Sprintf("add table ip t; add chain ip t out { type nat hook output priority 0; }; "+
 		"add rule ip t out ip daddr %v tcp dport %d dnat to %v", b.network.Addr(1), serverPort, b.network.Addr(2)))
-	cf := must(b.job.Register(b.ctx, client.Registration{IdleTimeout: idle}))
+	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}, IdleTimeout: idle}))
 	request := must(json.Marshal(tunnel.Request{Ticket: cf.Ticket, Host: "h1", Port: serverPort}))
 	answer := must(b.caller(0).HTTP.Post("http://"+b.caller(0).API+"/v1/tunnel", "", bytes.NewReader(request)))
 	defer answer.Body.Close()

@@ -60,7 +60,7 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 			must(io.ReadAll(d.left))
 			d.remove(d.doomed)
 			d.check(d.left.Close())
-			d.expectToEnd(client.Complete, "")
+			d.expectToEnd(allRead, "")
 		},
 		"it has closed with no interface": func(d doomedPair) {
 			d.run(d.doomed.host, "ip", "link", "del", d.doomed.device)
@@ -69,7 +69,7 @@ func TestAPodThatOwesAnAcknowledgementLeavesNoCoflowWaiting(t *testing.T) {
 			d.check(d.left.SetReadDeadline(time.Now().Add(20 * time.Second)))
 			d.expectToRead(d.left, "")
 			d.check(d.left.Close())
-			d.expectToEnd(client.Complete, "")
+			d.expectToEnd(allRead, "")
 		},
 		"it has died with no interface": func(d doomedPair) { // QC11
 			d.run(d.doomed.host, "ip", "link", "del", d.doomed.device)
@@ -124,5 +124,5 @@ func TestAPodThatReusesAnAddressIsNotTakenForTheOldOne(t *testing.T) {
 	b.check(fresh.api.Claim(b.ctx, byAddresses(p, cf)))
 	b.transfer(p.client, p.server, 20*coflow.KB)
 	p.close()
-	b.expectEnd(cf, client.Complete, "")
+	b.expectEnd(cf, allRead, "")
 }

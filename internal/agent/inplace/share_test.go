@@ -44,7 +44,7 @@ func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
 		context.AfterFunc(ctx, func() { conn.Close() })
 		others.Go(func() {
 			for ctx.Err() == nil {
-				cf := must(jobs.Register(b.ctx, client.Registration{}))
+				cf := must(jobs.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 				if b.caller(0).Claim(ctx, pair{client: conn.(*net.TCPConn), to: 2}.claimFor(cf)) == nil {
 					fetch(conn, int64(coflow.MB))
 				}

@@ -115,7 +115,7 @@ func (b *testbed) connectAsStranger(from, to int) pair {
 func TestEachUsersTenantHasItsShare(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, scaled(intercepting(3), oneQueue))
-	honest := b.claim(b.connect(2, 1), must(b.Client(evader, 2).Register(b.ctx, client.Registration{})))
+	honest := b.claim(b.connect(2, 1), must(b.Client(evader, 2).Register(b.ctx, client.Registration{Entrances: []string{"h0"}})))
 	b.await(coflow.MB, flood(honest.client, honest.server))
 
 	theirs := b.connectAsStranger(0, 1)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
@@ -44,7 +43,7 @@ func TestALaterConnectionIsNotTakenForOneWhoseResetWentUntraced(t *testing.T) {
 	later := b.reconnect(p)
 	b.seal(cf)
 	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
-	if b.stateWithin(cf, 2*time.Second) == client.Complete {
+	if b.stateWithin(cf, 2*time.Second) == allRead {
 		t.Error("the coflow is complete, and its last byte was never read")
 	}
 	if ended := must(b.job.Cancel(b.ctx, cf.ID, "given up")); ended.Service > written {

@@ -44,7 +44,7 @@ func TestAnExitWaitsForAServerWhoseBacklogIsFull(t *testing.T) {
 		}
 		far.Close()
 		b.expect(entrance, tunnel.Finished, "")
-		b.complete()
+		b.finish()
 	})
 	t.Run("until it has gone", func(t *testing.T) {
 		b, entrance, target := keptWaiting(t)
@@ -183,7 +183,7 @@ func overflowBacklog(t *testing.T) (broken int) {
 	if events[tunnel.Broken] > 0 {
 		b.expectLoss()
 	} else {
-		b.expectCompletes(b.coflow)
+		b.expectAllRead(b.coflow)
 	}
 	return events[tunnel.Broken]
 }

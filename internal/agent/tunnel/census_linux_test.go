@@ -39,7 +39,7 @@ func expectNoCensus(t *testing.T, anyUser bool) {
 	if least >= handshakes*bytesEach {
 		t.Errorf("each connection waited for a list of the host's handshakes, of at least %d bytes", least)
 	}
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 func TestOtherSocketsHoldUpNoConnectionToAPortForOne(t *testing.T) {

@@ -158,7 +158,7 @@ func TestTheCountIsWholeThoughTheExitIsUnheard(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		b.expectEnd(map[bool]client.State{false: client.Complete, true: client.Unverified}[restart])
+		b.expectEnd(map[bool]client.State{false: allRead, true: client.Unverified}[restart])
 		if got := coflow.Bytes(must(b.job.Get(b.ctx, b.coflow.ID)).Service); got != up+down+2 {
 			t.Errorf("with a restart in an outage: %t. The coflow was served %d bytes, want %d", restart, got, up+down+2)
 		}

@@ -99,7 +99,7 @@ func TestAServerThatAnswersWithACookieGetsItsFirstByte(t *testing.T) {
 		t.Errorf("the server read %q: %v", got, err)
 	}
 	far.Close()
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // T240. To the agent, a client with this segment size looks just like one whose first byte a cookie has swallowed.

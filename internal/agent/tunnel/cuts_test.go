@@ -53,7 +53,7 @@ func TestAnOwnerHasTimeToParkInACut(t *testing.T) {
 	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
 	time.Sleep(2 * time.Second)
 	b.check(mend())
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // The client has nothing to read when the first dials fail, and is never still for long before it parks.
@@ -73,7 +73,7 @@ func TestAFailedDialSparesAClientThatIsBusyUntilItParks(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	b.check(mend())
 	must(io.ReadFull(far, make([]byte, pieces)))
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // The server's last read falls into a cut, in which its agent is killed.
@@ -190,7 +190,7 @@ func TestAnOpenThatMeetsACutLeavesNoDoubt(t *testing.T) {
 	b.order(tunnel.OpOpen, 1, b.coflow)
 	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
 	b.check(mend())
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 func TestAPooledRequestSitsOutAShortCut(t *testing.T) {

@@ -164,7 +164,7 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 					want := []client.State{client.Unverified, client.Failed}
 					switch harm := stories[name].harm; {
 					case harm == nothingLost && m.near == "": // The entrance may have had both acknowledgements.
-						want = []client.State{client.Unverified, client.Complete}
+						want = []client.State{client.Unverified, allRead}
 					case harm == nothingLost, harm == leftWaiting, harm == stillReadable && m.near == "":
 						want = want[:1]
 					case harm == lostInSight && m.near == "":
@@ -202,7 +202,7 @@ func TestWhatDiesWithAnAgentLeavesItsCoflowUnverified(t *testing.T) {
 		b.order(tunnel.OpPark, 1+id, client.Coflow{})
 		ends = append(ends, near, far)
 	}
-	b.expectCompletes(earlier)
+	b.expectAllRead(earlier)
 	entrance := b.openOnce()
 	b.open(tunnel.Request{Ticket: idlePort.Ticket, Host: "h1", Port: allowedPort})
 	near, far := b.dial(4, lastRead)

@@ -27,7 +27,7 @@ func TestAnEnginesTunnelPassesADrainAtBothEnds(t *testing.T) {
 	entrance := b.open(r)
 	b.uploadThrough(entrance.Address, b.listen(allowedPort))
 	b.expect(entrance, tunnel.Finished, "")
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // QC8

@@ -26,7 +26,7 @@ func TestANewAgentTakesNoConnectionAfterItsHostsAnswer(t *testing.T) {
 			b := newTestbedFrom(t, client.Registration{Entrances: []string{"h0"}})
 			unsealed := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 			b.sealEntrance()
-			b.expectEnd(client.Complete)
+			b.expectEnd(allRead)
 			start := must(b.Inject(b.ctx, c.restart, 0))
 			if c.muted {
 				must(b.Inject(b.ctx, fault.KillCoordinators, 0))

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
@@ -37,7 +36,7 @@ func TestManyBusyPoolsHoldUpNoOtherTenantsSeal(t *testing.T) {
 		go io.Copy(io.Discard, control)
 	}
 	time.Sleep(time.Second)
-	if got := b.sealedState(theirs, 10*time.Second); got.State != client.Complete {
+	if got := b.sealedState(theirs, 10*time.Second); got.State != allRead {
 		t.Errorf("the other tenant's coflow is %v", got.State)
 	}
 	must(b.Inject(b.ctx, fault.KillAgent, 0)) // It would read all orders before it stopped.

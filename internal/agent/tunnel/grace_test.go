@@ -44,7 +44,7 @@ func TestAClientIsResetWhenItsParkCrossesItsServersClose(t *testing.T) {
 // The exit's pause stands for the time that a busy machine takes over so many connections.
 func TestClosingALargePoolFailsNoCoflowWhoseBytesWereAllRead(t *testing.T) {
 	t.Parallel()
-	t.Run("parked", func(t *testing.T) { closeLargePool(t, true, client.Complete) })
+	t.Run("parked", func(t *testing.T) { closeLargePool(t, true, allRead) })
 	t.Run("not parked", func(t *testing.T) { closeLargePool(t, false, client.Unverified) })
 }
 

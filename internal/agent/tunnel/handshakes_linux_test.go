@@ -46,7 +46,7 @@ func TestAPortThatClosesWaitsForHandshakes(t *testing.T) {
 		}
 	}()
 	b.uploadInHandshake(b.open(b.request()).Address)
-	b.expectState(b.coflow, client.Complete, client.Unverified) // The port may have dropped the first try.
+	b.expectState(b.coflow, allRead, client.Unverified) // The port may have dropped the first try.
 	if len(got) == 0 || <-got != "h" {
 		t.Error("the coflow has ended without its upload")
 	}

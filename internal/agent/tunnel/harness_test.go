@@ -38,6 +38,7 @@ const (
 	capacity    = 80 * coflow.Mbps
 	maxClusters = 8
 	otherTenant = "other"
+	allRead     = cluster.AllRead
 )
 
 // A testbed is two hosts and a coflow. Programs connect on h0 to reach a port on h1.
@@ -178,9 +179,31 @@ func (b *testbed) restart(host int) {
 	}
 }
 
-func (b *testbed) complete() client.Coflow {
+// sealWithWord is for a test whose programs have checked what they got. The word covers the agents' doubts, but no loss.
+func (b *testbed) sealWithWord(cf client.Coflow) client.Coflow {
+	b.Helper()
+	ended, err := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Received: true})
+	if ended.State != client.Complete {
+		b.Fatalf("coflow %d is %v (%v), want it complete", cf.ID, ended.State, err)
+	}
+	return ended
+}
+
+// awaitAllRead waits for a coflow that was sealed without the word, and in which the agents must have found nothing amiss.
+func (b *testbed) awaitAllRead(cf client.Coflow) client.Coflow {
+	b.Helper()
+	ended, err := b.job.Wait(b.ctx, cf.ID)
+	if cluster.Judged(ended) != allRead {
+		b.Fatalf("coflow %d is %v (%v), want it to lack only its job's word", cf.ID, ended.State, err)
+	}
+	return ended
+}
+
+// finish seals the testbed's coflow without the word, and is awaitAllRead for it.
+func (b *testbed) finish() client.Coflow {
+	b.Helper()
 	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
-	return must(b.job.Wait(b.ctx, b.coflow.ID))
+	return b.awaitAllRead(b.coflow)
 }
 
 // expectFailure waits for the sealed coflow to fail, for a reason that holds these words.
@@ -249,7 +272,7 @@ func (b *testbed) pause(host int) (resume func() error) {
 	return resume
 }
 
-// expectState seals a coflow, which must end in one of some states.
+// expectState seals a coflow without the word. It must end in one of some states, as cluster.Judged tells them apart.
 func (b *testbed) expectState(cf client.Coflow, want ...client.State) {
 	b.Helper()
 	if got := b.sealedState(cf, time.Minute); !slices.Contains(want, got.State) {
@@ -257,9 +280,9 @@ func (b *testbed) expectState(cf client.Coflow, want ...client.State) {
 	}
 }
 
-func (b *testbed) expectCompletes(cf client.Coflow) {
+func (b *testbed) expectAllRead(cf client.Coflow) {
 	b.Helper()
-	b.expectState(cf, client.Complete)
+	b.expectState(cf, allRead)
 }
 
 func (b *testbed) expectUnverified(cf client.Coflow) {
@@ -267,10 +290,10 @@ func (b *testbed) expectUnverified(cf client.Coflow) {
 	b.expectState(cf, client.Unverified)
 }
 
-// expectEnd is expectState for the testbed's coflow, which has been sealed.
+// expectEnd is expectState for the testbed's coflow, which has been sealed without the word.
 func (b *testbed) expectEnd(want ...client.State) {
 	b.Helper()
-	if got, err := b.job.Wait(b.ctx, b.coflow.ID); !slices.Contains(want, got.State) {
+	if got, err := b.job.Wait(b.ctx, b.coflow.ID); !slices.Contains(want, cluster.Judged(got)) {
 		b.Errorf("the coflow is %v (%v), want one of %v", got.State, err, want)
 	}
 }

@@ -58,7 +58,7 @@ func TestAWriteThatMeetsAResetMakesNoCompleteCoflow(t *testing.T) {
 				_, err := conn.Write([]byte{1})
 				return err
 			})
-			if states[client.Complete]+states[client.Active] > 0 {
+			if states[allRead]+states[client.Active] > 0 {
 				t.Errorf("the coflows that have lost a byte are %v", states)
 			}
 		})
@@ -89,13 +89,13 @@ func TestWhatShowsThatAnUnparkedClientHasWrittenNoMore(t *testing.T) {
 		want client.State
 	}{
 		"nothing follows the reset":          {serverCloses, client.Unverified},
-		"a park follows it":                  {func(s *scene) { serverCloses(s); parkAt(s, new(uint64(1))) }, client.Complete},
+		"a park follows it":                  {func(s *scene) { serverCloses(s); parkAt(s, new(uint64(1))) }, allRead},
 		"that tells of another byte":         {func(s *scene) { serverCloses(s); parkAt(s, new(uint64(2))) }, client.Failed},
 		"that has no offset":                 {func(s *scene) { serverCloses(s); parkAt(s, nil) }, client.Unverified},
-		"the client closes after its server": {func(s *scene) { s.server.conn.Close(); s.client.conn.Close() }, client.Complete},
-		"the client closes after its pool":   {func(s *scene) { s.pool.Close(); s.client.conn.Close() }, client.Complete},
-		"the pool closes after a park":       {func(s *scene) { parkAt(s, nil); s.pool.Close() }, client.Complete},
-		"the pool closes after a close":      {func(s *scene) { s.order(tunnel.OpClose, s.id, client.Coflow{}); s.pool.Close() }, client.Complete},
+		"the client closes after its server": {func(s *scene) { s.server.conn.Close(); s.client.conn.Close() }, allRead},
+		"the client closes after its pool":   {func(s *scene) { s.pool.Close(); s.client.conn.Close() }, allRead},
+		"the pool closes after a park":       {func(s *scene) { parkAt(s, nil); s.pool.Close() }, allRead},
+		"the pool closes after a close":      {func(s *scene) { s.order(tunnel.OpClose, s.id, client.Coflow{}); s.pool.Close() }, allRead},
 		"only the pool closes":               {func(s *scene) { s.pool.Close() }, client.Unverified},
 	} {
 		b.pool = b.openPool()

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -44,5 +43,5 @@ func TestADialWhileItsPortClosesLeavesNoDoubt(t *testing.T) {
 		}
 	}
 	b.sealEntrance()
-	b.expectEnd(client.Complete)
+	b.expectEnd(allRead)
 }

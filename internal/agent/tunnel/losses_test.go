@@ -134,7 +134,7 @@ func TestNoMishapFailsACoflowWhoseConnectionHasEndedWell(t *testing.T) {
 			b.check(b.AwaitLeases(b.ctx))
 			b.sealEntrance()
 			if m.near == "" {
-				b.expectEnd(client.Complete)
+				b.expectEnd(allRead)
 			} else {
 				b.expectEnd(client.Unverified)
 			}

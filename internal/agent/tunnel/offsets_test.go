@@ -198,10 +198,10 @@ func TestBytesThatFollowAServersCloseBelongToTheirCoflow(t *testing.T) {
 		want   client.State
 	}{
 		"nothing more":          {want: client.Unverified},
-		"nothing more, parked":  {parkAt: 1, want: client.Complete},
+		"nothing more, parked":  {parkAt: 1, want: allRead},
 		"more":                  {more: 5000, want: client.Failed},
 		"more, and then a park": {more: 5000, parkAt: 5001, want: client.Failed},
-		"more, after the park":  {more: 5000, parkAt: 1, want: client.Complete},
+		"more, after the park":  {more: 5000, parkAt: 1, want: allRead},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -21,7 +21,7 @@ func TestAnEscapeInAPoolsOrdersHoldsUpNoOtherTenantsSeal(t *testing.T) {
 	theirs := b.register()
 	b.stall()
 	b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: `\`}))
-	b.expectCompletes(theirs)
+	b.expectAllRead(theirs)
 	if strings.Contains(b.log("h0"), "closed a pool") {
 		t.Error("the seal has waited until the pool was closed")
 	}

@@ -74,7 +74,7 @@ func (b poolbed) expectArrivedIfComplete(cf client.Coflow, far *net.TCPConn) {
 	b.Helper()
 	ended := b.sealedState(cf, 10*time.Second)
 	far.SetDeadline(time.Now().Add(time.Second))
-	if n, _ := far.Read(make([]byte, 1)); n == 0 && ended.State == client.Complete {
+	if n, _ := far.Read(make([]byte, 1)); n == 0 && ended.State == allRead {
 		b.Error("the coflow is complete, and its byte never arrived")
 	}
 }
@@ -322,8 +322,8 @@ func TestAMoveWithABadTicketCastsDoubtOnlyOnThePoolsOwnTenant(t *testing.T) {
 		b.expectReset("the server", far)
 	}
 	b.expectUnverified(ours)
-	b.expectCompletes(b.coflow)
-	other.expectCompletes(theirs)
+	b.expectAllRead(b.coflow)
+	other.expectAllRead(theirs)
 }
 
 func TestAPoolThatGivesManyBadTicketsIsClosed(t *testing.T) {
@@ -346,7 +346,7 @@ func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
 	forge(forged)
 	b.stall()
 	b.orderAt(tunnel.OpMove, client.Coflow{Ticket: string(forged)}, 1)
-	if got := b.sealedState(theirs, 30*time.Second); got.State != client.Complete {
+	if got := b.sealedState(theirs, 30*time.Second); got.State != allRead {
 		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
 	}
 	if strings.Contains(b.log("h0"), "closed a pool") {

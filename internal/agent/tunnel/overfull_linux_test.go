@@ -55,7 +55,7 @@ func TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove(t *testing.T) {
 	if got := b.sealedState(theirs, 60*time.Second); got.State != client.Failed {
 		t.Errorf("the coflow that lost a byte is %v", got.State)
 	}
-	if got := b.sealedState(untouched, 30*time.Second); got.State != client.Complete {
+	if got := b.sealedState(untouched, 30*time.Second); got.State != allRead {
 		t.Errorf("the tenant's other coflow is %v: %s", got.State, got.Reason)
 	}
 }

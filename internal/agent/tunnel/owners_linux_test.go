@@ -100,7 +100,7 @@ func TestAnotherUsersFloodFailsNoCoflow(t *testing.T) {
 		near = b.own(must(net.DialTimeout("tcp", entrance.Address, 10*time.Second)))
 	})
 	b.finishWell(entrance, near, b.own(must(target.Accept())))
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 
 	next := must(net.Listen("tcp", entrance.Address)) // The guard has ended with the port.
 	defer next.Close()
@@ -151,7 +151,7 @@ func TestAnotherUserFailsNoCoflow(t *testing.T) {
 		})
 		b.finishWell(entrance, near, b.own(must(target.Accept())))
 	}
-	b.complete()
+	b.finish()
 }
 
 func TestASecondConnectionToAPortForOneFailsItsCoflow(t *testing.T) {
@@ -240,7 +240,7 @@ func TestAScanOfAPortFailsNoCoflow(t *testing.T) {
 		}
 		time.Sleep(300 * time.Millisecond) // The close is acknowledged.
 	})
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // ranWithoutCapabilities runs root's test again with no capability, and reports whether it did. Its agents trust ends, so that
@@ -311,7 +311,7 @@ func closeAtOnce(t *testing.T, mayRefuse bool) {
 		t.Fatal("it was refused:", e.Message)
 	}
 	b.expect(entrance, tunnel.Finished, "")
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
 
 // strangerComesFirst stands between the clients and the tunnel API of h0. It has another user try each port before its owner hears of it.

@@ -77,11 +77,12 @@ func (b *testbed) exchange(near, far net.Conn, size coflow.Bytes) {
 	}
 }
 
-// park returns once the connection is parked at both ends, which is when its coflow can complete.
+// park returns once the connection is parked at both ends, which is when its coflow can end.
 func (b poolbed) park(id uint64, cf client.Coflow) client.Coflow {
+	b.Helper()
 	b.order(tunnel.OpPark, id, client.Coflow{})
 	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true}))
-	return must(b.job.Wait(b.ctx, cf.ID))
+	return b.awaitAllRead(cf)
 }
 
 func (b *testbed) register() client.Coflow {
@@ -100,7 +101,7 @@ func TestPooledConnectionCountsAgainstEachCoflowInTurn(t *testing.T) {
 		if took, least := time.Since(began), capacity.Time(size-10*coflow.KB)*8/10; took < least {
 			t.Errorf("took %v, and the port allows no less than %v", took, least)
 		}
-		if got := b.park(1, cf); got.State != client.Complete || coflow.Bytes(got.Service) != size+1 {
+		if got := b.park(1, cf); coflow.Bytes(got.Service) != size+1 {
 			t.Errorf("the coflow is %v with %d bytes, want complete with %d", got.State, got.Service, size+1)
 		}
 	}
@@ -222,7 +223,7 @@ func TestPoolTakesItsConnectionsAlong(t *testing.T) {
 	b.pool.Close()
 	b.expectReset("the client", near)
 	b.expectReset("the target", far)
-	b.complete()
+	b.finish()
 }
 
 func TestDrainRefusesTunnelsAndSparesPools(t *testing.T) {
@@ -294,7 +295,7 @@ func TestOnePoolHandsItsConnectionsFromStageToStage(t *testing.T) {
 		for i := range ends {
 			b.order(tunnel.OpPark, uint64(i+1), client.Coflow{})
 		}
-		if got := b.park(1, cf); got.State != client.Complete || got.Service == 0 {
+		if got := b.park(1, cf); got.Service == 0 {
 			t.Errorf("stage %d ended as %+v", stage, got)
 		}
 	}

@@ -103,5 +103,5 @@ func TestOrdinaryPortsLeaveNoDoubt(t *testing.T) {
 		})
 	}
 	running.Wait()
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }

@@ -49,7 +49,7 @@ func TestARestartLeavesOnlyOlderCoflowsThatNeedItsHostUnverified(t *testing.T) {
 						t.Errorf("the seal %+v gave %v and %v, want %v", c.seal, got.State, err, c.want)
 					}
 				}
-				b.expectCompletes(younger)
+				b.expectAllRead(younger)
 			})
 		}
 	}

@@ -79,5 +79,5 @@ func TestRemovingHostsWhoseConnectionsAreOverFailsNothing(t *testing.T) {
 		must(b.Inject(b.ctx, fault.KillAgent, host))
 		must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: "h" + strconv.Itoa(host)}))
 	}
-	b.expectState(b.coflow, client.Complete, client.Unverified)
+	b.expectState(b.coflow, allRead, client.Unverified)
 }

@@ -49,7 +49,7 @@ func TestHalfCloseAndPaceInBothDirections(t *testing.T) {
 		}
 		b.expect(entrance, tunnel.Finished, "")
 	}
-	if got := coflow.Bytes(b.complete().Service); got < 4*size || got > 4*size+100 {
+	if got := coflow.Bytes(b.finish().Service); got < 4*size || got > 4*size+100 {
 		t.Errorf("the coflow was served %d bytes, want %d", got, 4*size)
 	}
 }
@@ -81,7 +81,7 @@ func TestManyConnectionsSurviveBrokenLinks(t *testing.T) {
 	time.Sleep(time.Second)
 	undo()
 	connections.Wait()
-	b.complete()
+	b.finish()
 }
 
 func TestSealClosesTheEntranceAndSparesConnections(t *testing.T) {
@@ -262,7 +262,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}
 		answer.Body.Close()
 	}
-	b.complete()
+	b.finish()
 }
 
 func TestStalledRequestsAreDroppedAndSpareOpenTunnels(t *testing.T) {

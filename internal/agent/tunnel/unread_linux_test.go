@@ -72,7 +72,7 @@ func TestAProgramThatReadsAllAndClosesAtOnceFinishesItsConnection(t *testing.T) 
 		reader.Close()
 		b.expectEnding(entrance, tunnel.Finished, "")
 	}
-	b.complete()
+	b.finish()
 }
 
 // The server answers and closes. Its kernel forgets the socket long before the client has read the answer and closed.
@@ -91,7 +91,7 @@ func TestAServerThatClosedLongAgoBreaksNothing(t *testing.T) {
 	}
 	near.Close()
 	b.expectEnding(entrance, tunnel.Finished, "")
-	b.complete()
+	b.finish()
 }
 
 func TestAServerThatIsBoundToAnInterfaceIsWaitedFor(t *testing.T) {
@@ -133,7 +133,7 @@ func TestAReaderWithALowWaterMarkGetsItsLastBytesOnlyByReading(t *testing.T) {
 	if got, err := io.ReadAll(near); string(got) != "ab" || err != nil {
 		t.Errorf("the client read %q and %v", got, err)
 	}
-	b.expectEnd(client.Complete)
+	b.expectEnd(allRead)
 }
 
 // The kernel's remnant of a closed socket is the proof that nothing was unread. A host with a full table of those keeps none.
@@ -146,7 +146,7 @@ func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
 	must(io.ReadAll(near))
 	time.Sleep(3 * time.Second)
 	near.Close()
-	if cf := b.sealedState(b.coflow, time.Minute); cf.State != client.Complete {
+	if cf := b.sealedState(b.coflow, time.Minute); cf.State != allRead {
 		t.Errorf("the coflow is %v, want it complete: %s", cf.State, cf.Reason)
 	}
 }
@@ -154,14 +154,14 @@ func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
 // T45. What is left looks the same as if the server had dropped unread bytes, and its reset had been lost.
 func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.T) {
 	testenv.Long(t)
-	forgetServer(t, client.Complete, client.Unverified)
+	forgetServer(t, allRead, client.Unverified)
 }
 
 func TestAServerThatIsForgottenWhileItsAgentStandsStillCompletesItsCoflow(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "unverified", Parallel: true}) {
 		return
 	}
-	forgetServer(t, client.Complete)
+	forgetServer(t, allRead)
 }
 
 func forgetServer(t *testing.T, want ...client.State) {

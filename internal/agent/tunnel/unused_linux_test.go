@@ -63,7 +63,7 @@ func TestAnUnusedOpenEndsByWhatItsServerHasWritten(t *testing.T) {
 		exitIsPaused bool
 		want         client.State
 	}{
-		{"", false, client.Complete},
+		{"", false, allRead},
 		{"hello", false, client.Failed},
 		{"hello", true, client.Unverified},
 	} {
@@ -131,5 +131,5 @@ func TestAPoolsDialThatReachesNoServerFailsNoCoflow(t *testing.T) {
 	if e := must(b.pool.Next()); e.Kind != tunnel.Broken {
 		t.Fatalf("got %+v, want the open to break", e)
 	}
-	b.expectCompletes(b.coflow)
+	b.expectAllRead(b.coflow)
 }
