@@ -45,3 +45,8 @@ func (l ListedEntrances) Has(h Host) bool {
 
 // HasEntrance reports whether a ticket shows that every seal of its coflow covers a host's connections.
 func (t Ticket) HasEntrance(h Host) bool { return t.AnyEntrance || t.Entrances.Has(h) }
+
+// OpensConnections reports whether a ticket is good for connections, which it then is on every host. Any other is for streams alone.
+func (t Ticket) OpensConnections() bool {
+	return t.Coflow.Standing() || t.AnyEntrance || t.Entrances != ListedEntrances{}
+}

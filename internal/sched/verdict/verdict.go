@@ -11,6 +11,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
+// NoWord is in the reason of every coflow that ends unverified.
+const NoWord = "the job has not said that its receivers have everything"
+
 // A Case is all that a coflow's ending depends on.
 type Case struct {
 	Seal *coflow.Seal
