@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	mathrand "math/rand/v2"
 	"time"
@@ -182,6 +183,10 @@ func (c *Client) TryRegister(ctx context.Context, r Registration) (Coflow, error
 type Seal struct {
 	// Flows is the set of their IDs.
 	Flows coflow.FlowSet
+	// Attempts has the least attempt that will do, for up to 65,536 of those flows. Name one for each flow that is sent again
+	// after it may have been delivered, or the coflow can complete without it. It need not be open yet.
+	// For any other flow, the first attempt that is delivered will do.
+	Attempts map[FlowID]uint32
 	// Tunnels adds every tunnel that agents have taken for the coflow.
 	//
 	// With it, complete covers connections too; that was not measured. It is off because the seal must then wait for hosts,
@@ -247,6 +252,7 @@ func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
 		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller, AcceptDoubtfulService: true,
 	}
+	request.Attempts = maps.Clone(s.Attempts)
 	for _, r := range s.Flows {
 		request.Ranges = append(request.Ranges, &apiv1.FlowRange{First: uint64(r.First), End: uint64(r.End)})
 	}

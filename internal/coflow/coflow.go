@@ -189,6 +189,8 @@ func (l Life) Differs(other Life) bool { return l != other && l != 0 && other !=
 // A Seal closes a coflow by naming the flows that must be acknowledged for it to be complete.
 type Seal struct {
 	Flows FlowSet
+	// Attempts are for those Flows of which not just any attempt will do. Only the leader needs them.
+	Attempts NamedAttempts
 	// Tunnels adds every tunnel that an agent has taken for the coflow by the time it learns of the seal.
 	Tunnels bool
 	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the

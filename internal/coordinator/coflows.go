@@ -263,7 +263,8 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
 	id := coflow.ID(request.Id)
 	flows, err := flowsOf(request)
-	request.Ranges = nil // Ranges take many times their encoded size, and a wait may keep the request for minutes.
+	attempts := coflow.AttemptsOf(request.Attempts)
+	request.Ranges, request.Attempts = nil, nil // They take many times their encoded size, and a wait may keep the request for minutes.
 	maxDelay, badTimeout := waitTimeout(request.Wait)
 	hosts, unknownHost := c.sealsHosts(request.Hosts)
 	if err := cmp.Or(err, badTimeout, unknownHost); err != nil {
@@ -272,7 +273,7 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	}
 	slices.Sort(hosts)
 	seal := registry.Seal{By: c.by, Caller: request.Caller, Coflow: id, Seal: coflow.Seal{
-		Flows: flows, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken, Received: request.Received,
+		Flows: flows, Attempts: attempts, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken, Received: request.Received,
 	}}
 	var w *waiter
 	if request.Wait != nil {

@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -202,14 +203,16 @@ func decodeReserve(x *storev1.Reserve) Reserve {
 
 func encodeSeal(s coflow.Seal) *storev1.Seal {
 	return &storev1.Seal{
-		Flows: encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken,
+		Attempts: encodeAttempts(s.Attempts),
+		Flows:    encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken,
 		Strict: convert[uint32](s.Strict), Received: s.Received, Vouched: convert[uint32](s.Vouched),
 	}
 }
 
 func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
 	return coflow.Seal{
-		Flows: d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
+		Attempts: d.attempts(s.GetAttempts()),
+		Flows:    d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
 		Strict: convert[coflow.Host](s.GetStrict()), Received: s.GetReceived(), Vouched: convert[coflow.Host](s.GetVouched()),
 	}
 }
@@ -231,6 +234,22 @@ func (d *decoder) flows(bounds []uint64) coflow.FlowSet {
 		set[i] = coflow.FlowRange{First: coflow.FlowID(bounds[2*i]), End: coflow.FlowID(bounds[2*i+1])}
 	}
 	return set
+}
+
+func encodeAttempts(attempts coflow.NamedAttempts) (pairs []uint64) {
+	for _, named := range attempts {
+		pairs = append(pairs, uint64(named.Flow), uint64(named.Number))
+	}
+	return pairs
+}
+
+func (d *decoder) attempts(pairs []uint64) (attempts coflow.NamedAttempts) {
+	for pair := range slices.Chunk(pairs, 2) {
+		if d.require(len(pair) == 2 && pair[1] <= math.MaxUint32) {
+			attempts = append(attempts, coflow.Attempt{Flow: coflow.FlowID(pair[0]), Number: uint32(pair[1])})
+		}
+	}
+	return attempts
 }
 
 func (d *decoder) ending(e *storev1.Ending) plan.Ending {

@@ -22,6 +22,7 @@ const (
 	packedSeal
 	packedEnd
 	packedCheckpoint
+	packedSealOfAttempts = 20 // its attempts, and then as packedSeal
 )
 
 // appendPackedCommand returns nil for a command that is not packed.
@@ -35,6 +36,9 @@ func appendPackedCommand(dst []byte, now coflow.Time, command Command) []byte {
 	case Redeem:
 		return appendRegister(begin(packedRedeem, 96+len(c.Name)+3*len(c.Hosts)), Register(c))
 	case Seal:
+		if len(c.Seal.Attempts) > 0 {
+			return appendSeal(appendList(begin(packedSealOfAttempts, 0), encodeAttempts(c.Seal.Attempts)), c)
+		}
 		return appendSeal(begin(packedSeal, 0), c)
 	case End:
 		return appendEnd(begin(packedEnd, 24*len(c)), c)
@@ -55,6 +59,11 @@ func (d *decoder) packedCommand(body []byte) (now coflow.Time, command Command) 
 		command = Redeem(u.register())
 	case packedSeal:
 		command = u.seal()
+	case packedSealOfAttempts:
+		attempts := d.attempts(unpackList[uint64](u))
+		seal := u.seal()
+		seal.Seal.Attempts = attempts
+		command = seal
 	case packedEnd:
 		command = u.end()
 	case packedCheckpoint:

@@ -19,6 +19,7 @@ const (
 	MaxName       = coflow.MaxName
 	MaxReason     = 512
 	MaxSealRanges = 4096
+	MaxAttempts   = 1 << 16 // that one seal names
 	MaxIdle       = 24 * time.Hour
 )
 
@@ -124,7 +125,11 @@ var sealTable = crc64.MakeTable(crc64.ECMA)
 // digest is kept on disk, so it must stay the same for every seal that an earlier release could make. Protobuf does not
 // promise equal bytes across releases.
 func (s Seal) digest() uint64 {
-	text := binary.AppendUvarint(nil, uint64(len(s.Seal.Flows)))
+	var text []byte
+	if len(s.Seal.Attempts) > 0 { // No seal has that many ranges, so no text without attempts begins so.
+		text = appendList(appendNumbers(text, math.MaxUint64), encodeAttempts(s.Seal.Attempts))
+	}
+	text = binary.AppendUvarint(text, uint64(len(s.Seal.Flows)))
 	for _, bound := range encodeFlows(s.Seal.Flows) {
 		text = binary.AppendUvarint(text, bound)
 	}
@@ -160,16 +165,35 @@ func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
 		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
 			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
 	}
+	if err := checkAttempts(s.Seal); err != nil {
+		return Coflow{}, err
+	}
 	c, err := r.find(s.By, s.Coflow)
 	switch {
 	case err != nil:
 		return Coflow{}, err
 	case c.Sealed && c.digest != c.withEntrances(s).digest():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows or hosts, or with another rule for broken connections", ErrConflict, c.ID)
+		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows, attempts or hosts, or with another rule for broken connections: a seal cannot change, so send the rest in a new coflow", ErrConflict, c.ID)
 	case !c.Sealed && c.State.Ended():
 		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
 	}
 	return c.Coflow, nil
+}
+
+func checkAttempts(s coflow.Seal) error {
+	switch {
+	case len(s.Attempts) > MaxAttempts:
+		return fmt.Errorf("%w seal: it names attempts of %d flows and may name %d: name only those that replace a delivered one, or send them in a new coflow",
+			ErrInvalid, len(s.Attempts), MaxAttempts)
+	case !s.Attempts.Valid():
+		return fmt.Errorf("%w seal: its attempts must be above 0, and sorted by flow", ErrInvalid)
+	}
+	for _, named := range s.Attempts {
+		if !s.Flows.Has(named.Flow) {
+			return fmt.Errorf("%w seal: it names attempt %d of flow %d, but not that flow: add it to the seal's flows", ErrInvalid, named.Number, named.Flow)
+		}
+	}
+	return nil
 }
 
 func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {

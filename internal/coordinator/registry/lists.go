@@ -40,7 +40,7 @@ func chargeFor(ranges, hosts int) int { return max(ranges+hosts/hostsPerRange-fr
 // lists, or to the coflow's state, must come between the two.
 func (r *Registry) countLists(c *record, sign int) {
 	for pool, charge := range [...]int{
-		seals:         chargeFor(len(c.live.seal.Flows), len(c.live.seal.Hosts)),
+		seals:         chargeFor(len(c.live.seal.Flows)+len(c.live.seal.Attempts), len(c.live.seal.Hosts)),
 		registrations: chargeFor(0, len(c.live.hosts)+len(c.entrances)),
 	} {
 		r.lists[pool] += sign * charge
@@ -79,8 +79,8 @@ func (r *Registry) RoomForSeal(c Coflow, s coflow.Seal) error {
 	if known := r.live[c.ID]; known != nil && (hosts > 0 || !s.Tunnels) {
 		hosts += len(known.entrances)
 	}
-	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows), hosts),
-		"the seals of your unfinished coflows have too many ranges of flows or hosts: let some end, or number the flows densely")
+	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows)+len(s.Attempts), hosts),
+		"the seals of your unfinished coflows have too many ranges of flows, attempts or hosts: let some end, or number the flows densely")
 }
 
 // RoomForHosts is like RoomForSeal, for the hosts that a registration names.

@@ -123,6 +123,20 @@ func coflowCommand(cmd *cobra.Command, timeout time.Duration, show func(io.Write
 	})
 }
 
+func parseAttempts(texts []string) (map[client.FlowID]uint32, error) {
+	least := map[client.FlowID]uint32{}
+	for _, text := range texts {
+		left, right, _ := strings.Cut(text, "=")
+		flow, badFlow := strconv.ParseUint(left, 10, 63)
+		attempt, badAttempt := strconv.ParseUint(right, 10, 32)
+		if badFlow != nil || badAttempt != nil {
+			return nil, badInputf("%q names no attempt: write 3=1 for attempt 1 of flow 3", text)
+		}
+		least[flow] = max(least[flow], uint32(attempt))
+	}
+	return least, nil
+}
+
 func newSealCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seal COFLOW",
@@ -137,6 +151,7 @@ restart. --accept-broken turns such a failure into unverified, and --received tu
 		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 893885519494370 --ids 0-7,100",
 	}
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
+	attempts := cmd.Flags().StringSlice("attempts", nil, "the least attempt that will do for each flow that is sent again, as `flow=attempt`, such as 3=1,7=2")
 	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")
 	// This makes complete cover connections too; that was not measured. It is off because the seal must then wait for hosts.
 	// Turn it on whenever the ticket may have opened a connection. See journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
@@ -169,6 +184,10 @@ restart. --accept-broken turns such a failure into unverified, and --received tu
 				return client.Coflow{}, badInputf("%q names no flows: write it like 5 or 0-7", text)
 			}
 			seal.Flows.AddRange(coflow.FlowRange{First: coflow.FlowID(first), End: coflow.FlowID(last + 1)})
+		}
+		var err error
+		if seal.Attempts, err = parseAttempts(*attempts); err != nil {
+			return client.Coflow{}, err
 		}
 		if !*delivered {
 			return c.Seal(ctx, id, seal)

@@ -401,6 +401,8 @@ func (c *activeCoflow) missingEvidence() string {
 		return "; it was never sealed"
 	case c.awaitedFlows > 0:
 		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
+	case !c.hasNamedAttempts():
+		return fmt.Sprintf("; attempt %d of flow %d, which its seal names, did not arrive", c.awaitedAttempts[0].Number, c.awaitedAttempts[0].Flow)
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	case c.nextUnheard() != nil:

@@ -43,11 +43,12 @@ type lifecycle struct {
 	savedAcks coflow.FlowSet  // the acknowledgements that are in checkpoints
 	newAcks   []coflow.FlowID // the flows that have been acknowledged since the last checkpoint
 
-	acked        uint64 // how many flows are in savedAcks and newAcks together
-	unsized      uint64 // how many of those only a checkpoint has named
-	awaitedFlows uint64 // how many of the seal's flows nobody has acknowledged
-	receivers    receivers
-	retries      retries
+	acked           uint64               // how many flows are in savedAcks and newAcks together
+	unsized         uint64               // how many of those only a checkpoint has named
+	awaitedFlows    uint64               // how many of the seal's flows nobody has acknowledged
+	awaitedAttempts coflow.NamedAttempts // a tail of the seal's. All before it have been delivered.
+	receivers       receivers
+	retries         retries
 	inquiry
 
 	idle            time.Duration // See Admission.
@@ -79,6 +80,7 @@ func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
 		c.activeAt = now
 	}
 	c.retries.restrictTo(s.Flows)
+	c.awaitedAttempts = s.Attempts
 	acked := c.savedAcks.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
 	c.askHosts(now)
@@ -165,11 +167,11 @@ func (c *activeCoflow) judgeStreams(now coflow.Time) {
 	}
 }
 
-// allAcked reports whether every flow of the seal has arrived, and no retry is running. A checkpoint may lack the latest
+// allAcked reports whether every flow and attempt of the seal has arrived, and no retry is running. A checkpoint may lack the latest
 // retries and watermarks, so a new leader first gives agents a while to repeat the acknowledgements that only a checkpoint has.
 func (c *activeCoflow) allAcked(now coflow.Time) bool {
 	sizesSettled := c.unsized == 0 || now >= c.shard.planner.startedAt+ackGracePeriod
-	return c.awaitedFlows == 0 && c.retries.running == 0 && sizesSettled
+	return c.awaitedFlows == 0 && c.hasNamedAttempts() && c.retries.running == 0 && sizesSettled
 }
 
 // end records the coflow's ending.

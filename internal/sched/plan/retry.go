@@ -99,6 +99,20 @@ func (r *retries) find(key retryKey) *knownRetry {
 	return nil
 }
 
+// hasDelivered reports whether that attempt or a later one has arrived.
+func (r *retries) hasDelivered(a coflow.Attempt) bool {
+	known := r.find(retryKey{flow: a.Flow})
+	return known != nil && known.Over >= a.Number
+}
+
+// hasNamedAttempts reports whether all that the seal names have arrived. It passes each of them only once.
+func (c *activeCoflow) hasNamedAttempts() bool {
+	for len(c.awaitedAttempts) > 0 && c.retries.hasDelivered(c.awaitedAttempts[0]) {
+		c.awaitedAttempts = c.awaitedAttempts[1:]
+	}
+	return len(c.awaitedAttempts) == 0
+}
+
 // recordOf returns what an acknowledgement of a later attempt says.
 func recordOf(ack wire.Acked) Retry {
 	heard := Retry{Flow: ack.Flow, Over: ack.Attempt}
@@ -338,6 +352,9 @@ func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 		c.activeAt = now
 		c.unsaved = true
 		c.lastCall = lastCall{}
+		if ack.Stage == wire.Delivered { // A seal may name it, and only its two hosts know of it so far.
+			c.saveUrgently()
+		}
 		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && c.retries.records <= manyRetries {
 			c.shard.begun = append(c.shard.begun, begunRetry{ack.Coflow, heard})
 		}

@@ -67,7 +67,7 @@ func (p *Planner) checkpointWith(key coflow.FlowKey) CheckpointNumber {
 	case key.Attempt == 0 || c.seal != nil && !c.seal.Flows.Has(key.Flow):
 		return p.LastCheckpoint()
 	}
-	if all := c.retries.find(retryKey{flow: key.Flow}); all != nil && all.Over >= key.Attempt {
+	if c.retries.hasDelivered(coflow.Attempt{Flow: key.Flow, Number: key.Attempt}) {
 		return p.LastCheckpoint() + Round
 	}
 	return noCheckpoint

@@ -1083,6 +1083,9 @@ type SealRequest struct {
 	// Flows 0 to first_flows - 1.
 	FirstFlows uint64       `protobuf:"varint,2,opt,name=first_flows,json=firstFlows,proto3" json:"first_flows,omitempty"`
 	Ranges     []*FlowRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The least attempt that will do, for up to 65,536 of those flows. Name one for each flow that is sent again after it may have
+	// been delivered. It need not be open yet. For any other flow, the first attempt that is delivered will do.
+	Attempts map[uint64]uint32 `protobuf:"bytes,20,rep,name=attempts,proto3" json:"attempts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Every tunnel that an agent has taken for the coflow by the time it learns of the seal.
 	Tunnels bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// If set, the answer is held as Wait's is, with this timeout. That spares a short shuffle a call.
@@ -1152,6 +1155,13 @@ func (x *SealRequest) GetFirstFlows() uint64 {
 func (x *SealRequest) GetRanges() []*FlowRange {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *SealRequest) GetAttempts() map[uint64]uint32 {
+	if x != nil {
+		return x.Attempts
 	}
 	return nil
 }
@@ -2400,12 +2410,13 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe1\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe5\x03\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
 	"firstFlows\x121\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x19.shufflefair.v1.FlowRangeR\x06ranges\x12\x18\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x19.shufflefair.v1.FlowRangeR\x06ranges\x12E\n" +
+	"\battempts\x18\x14 \x03(\v2).shufflefair.v1.SealRequest.AttemptsEntryR\battempts\x12\x18\n" +
 	"\atunnels\x18\x04 \x01(\bR\atunnels\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
 	"\x05hosts\x18\x06 \x03(\tR\x05hosts\x12#\n" +
@@ -2413,7 +2424,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\breceived\x18\b \x01(\bR\breceived\x12\x16\n" +
 	"\x06caller\x18\t \x01(\x04R\x06caller\x126\n" +
 	"\x17accept_doubtful_service\x18\n" +
-	" \x01(\bR\x15acceptDoubtfulService\">\n" +
+	" \x01(\bR\x15acceptDoubtfulService\x1a;\n" +
+	"\rAttemptsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\">\n" +
 	"\fSealResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
@@ -2527,7 +2541,7 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
@@ -2562,18 +2576,19 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*Leadership)(nil),                // 30: shufflefair.v1.Leadership
 	(*WatchLeaderRequest)(nil),        // 31: shufflefair.v1.WatchLeaderRequest
 	(*WatchLeaderResponse)(nil),       // 32: shufflefair.v1.WatchLeaderResponse
-	(*timestamppb.Timestamp)(nil),     // 33: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 34: google.protobuf.Duration
+	nil,                               // 33: shufflefair.v1.SealRequest.AttemptsEntry
+	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	33, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	33, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	33, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	34, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	34, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	34, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	34, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	34, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	35, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	35, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	5,  // 6: shufflefair.v1.MissedStarts.starts:type_name -> shufflefair.v1.MissedStart
-	34, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
+	35, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
 	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
 	14, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
 	7,  // 10: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
@@ -2581,47 +2596,48 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	1,  // 12: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
 	29, // 13: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
 	13, // 14: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	34, // 15: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 16: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 17: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 18: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 19: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 20: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	34, // 21: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 22: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	34, // 23: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	28, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	29, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	34, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	30, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	30, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	14, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	16, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	18, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	20, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	22, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	24, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	26, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	9,  // 38: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	31, // 39: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	12, // 40: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	15, // 41: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	17, // 42: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	19, // 43: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	21, // 44: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	23, // 45: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	25, // 46: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	27, // 47: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	8,  // 48: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	10, // 49: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	32, // 50: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	33, // 15: shufflefair.v1.SealRequest.attempts:type_name -> shufflefair.v1.SealRequest.AttemptsEntry
+	35, // 16: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 17: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 18: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 19: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 20: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 21: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	35, // 22: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 23: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	35, // 24: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	28, // 25: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	29, // 26: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	35, // 27: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	30, // 28: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	30, // 29: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 30: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	14, // 31: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	16, // 32: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	18, // 33: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	20, // 34: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	22, // 35: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	24, // 36: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	26, // 37: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	6,  // 38: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	9,  // 39: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
+	31, // 40: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	12, // 41: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	15, // 42: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	17, // 43: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	19, // 44: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	21, // 45: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	23, // 46: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	25, // 47: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	27, // 48: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	8,  // 49: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	10, // 50: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
+	32, // 51: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	41, // [41:52] is the sub-list for method output_type
+	30, // [30:41] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -2635,7 +2651,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

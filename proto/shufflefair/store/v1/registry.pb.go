@@ -1311,13 +1311,15 @@ func (x *SealCommand) GetCaller() uint64 {
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first flow and the end of each range, in turn.
-	Flows         []uint64 `protobuf:"varint,1,rep,packed,name=flows" json:"flows,omitempty"`
-	Tunnels       bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
-	Hosts         []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
-	AcceptBroken  bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
-	Received      bool     `protobuf:"varint,5,opt,name=received" json:"received,omitempty"`
-	Vouched       []uint32 `protobuf:"varint,6,rep,packed,name=vouched" json:"vouched,omitempty"`
-	Strict        []uint32 `protobuf:"varint,19,rep,packed,name=strict" json:"strict,omitempty"`
+	Flows        []uint64 `protobuf:"varint,1,rep,packed,name=flows" json:"flows,omitempty"`
+	Tunnels      bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
+	Hosts        []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
+	AcceptBroken bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
+	Received     bool     `protobuf:"varint,5,opt,name=received" json:"received,omitempty"`
+	Vouched      []uint32 `protobuf:"varint,6,rep,packed,name=vouched" json:"vouched,omitempty"`
+	Strict       []uint32 `protobuf:"varint,19,rep,packed,name=strict" json:"strict,omitempty"`
+	// The flow and the number of each named attempt, in turn.
+	Attempts      []uint64 `protobuf:"varint,20,rep,packed,name=attempts" json:"attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1399,13 @@ func (x *Seal) GetVouched() []uint32 {
 func (x *Seal) GetStrict() []uint32 {
 	if x != nil {
 		return x.Strict
+	}
+	return nil
+}
+
+func (x *Seal) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
 	}
 	return nil
 }
@@ -4312,7 +4321,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12.\n" +
 	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\x06R\x06caller\"\xbf\x01\n" +
+	"\x06caller\x18\x05 \x01(\x06R\x06caller\"\xdb\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05flows\x18\x01 \x03(\x04R\x05flows\x12\x18\n" +
 	"\atunnels\x18\x02 \x01(\bR\atunnels\x12\x14\n" +
@@ -4320,7 +4329,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\bR\breceived\x12\x18\n" +
 	"\avouched\x18\x06 \x03(\rR\avouched\x12\x16\n" +
-	"\x06strict\x18\x13 \x03(\rR\x06strict\"f\n" +
+	"\x06strict\x18\x13 \x03(\rR\x06strict\x12\x1a\n" +
+	"\battempts\x18\x14 \x03(\x04R\battempts\"f\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
