@@ -314,6 +314,12 @@ func (s *Sealed) walk(f *fields) {
 	list(f, 6, &s.Seal.Strict, walkHost)
 	boolean(f, 7, &s.Seal.Received)
 	list(f, 8, &s.Seal.Vouched, walkHost)
+	list(f, 9, &s.Seal.Attempts, walkAttempt)
+}
+
+func walkAttempt(a *coflow.Attempt, f *fields) {
+	integer(f, 1, &a.Flow)
+	integer(f, 2, &a.Number)
 }
 
 func walkHost(h *coflow.Host, f *fields) { integer(f, 1, h) }
