@@ -263,6 +263,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A reset leaves a sound coflow unverified (T410)](in-place/a-reset-leaves-a-sound-coflow-unverified.md)
 - 2027-01-09 [A block fails at a translated port (U15)](in-place/a-block-fails-at-a-translated-port.md)
 - 2027-01-09 [The slice kept an uplink's probes waiting for a minute (RT1)](in-place/the-slice-emptied-an-uplinks-probes.md)
+- 2027-01-09 [Linux 6.6 refused the programs (W4)](in-place/linux-6-6-refused-the-programs.md)
 
 ## Clients and commands
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
+
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -44,4 +46,24 @@ func TestDestroyingAConnectionThatHasGoneLeavesItsListener(t *testing.T) {
 		t.Errorf("the destroyed connection's read gave %v", err)
 	}
 	accept()
+}
+
+// test/kernels runs this on a kernel that lacks the hook for packets, and whose verifier is as strict as that of Linux 6.6.
+func TestTheVerifierAcceptsEveryProgram(t *testing.T) {
+	if !isPrivileged() {
+		testenv.Missing(t, errors.New("loading a program needs root"))
+	}
+	spec, err := loadBpf()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dropGentleHoldIfUnsupported(spec)
+	for _, m := range spec.Maps {
+		m.Pinning = ebpf.PinNone
+	}
+	loaded, err := ebpf.NewCollection(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded.Close()
 }
