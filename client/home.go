@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -40,7 +39,6 @@ type homeLink struct {
 func (c *Client) callHome(ctx context.Context, procedure string, request, response proto.Message) bool {
 	body, err := encode(request)
 	call := c.callOf(procedure, body)
-	call.Headers = append(call.Headers, wire.CallHeader{Name: compat.Header, Value: compat.Supported().String()})
 	if err != nil || c.agent == "" || !call.FitsHome() {
 		return false
 	}

@@ -128,7 +128,7 @@ func (a *Agent) restoreFences(inMemory string, lastKept coflow.Arrival) {
 		a.fences.Path = inMemory + fencesSuffix
 	}
 	a.fences.Open(clock.Now(), a.startedAt, func(began coflow.Arrival) bool {
-		return !a.acks.copy.WasOlder() && (lastKept == 0 || lastKept == began)
+		return lastKept == 0 || lastKept == began
 	})
 	a.fenceNote = note
 }

@@ -50,10 +50,3 @@ func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {
 	}
 	return a.CheckMembership() == nil && !t.Life.Differs(life) && d.CheckAccess(t) == nil && !slices.ContainsFunc(slices.Concat(hosts, entrances), unusable)
 }
-
-// KeepsAlive reports whether every leader will take a job's word that it still needs a coflow.
-func (a *Agent) KeepsAlive() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.directory.KeepsAlive
-}

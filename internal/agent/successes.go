@@ -33,8 +33,7 @@ type successes struct {
 type success struct {
 	to      streamAddress
 	message wire.Local
-	batch   uint64      // No later one has its acknowledgement.
-	toldAt  coflow.Time // of a report that has had it or followed it, or Never
+	batch   uint64 // No later one has its acknowledgement.
 }
 
 // tellIf tells the successes that are saved.
@@ -55,19 +54,11 @@ func (s *successes) tellIf(saved func(success) bool) {
 	}
 }
 
-// unsaved returns a report's UnsavedAcks. It first tells those that were in a report which the log is known to have.
-func (s *successes) unsaved(r *wire.Report, isSaved func(toldAt coflow.Time) bool) (keys []coflow.FlowKey) {
+// unsaved returns a report's UnsavedAcks.
+func (s *successes) unsaved() (keys []coflow.FlowKey) {
 	if !s.needLog {
 		return nil
 	}
-	for i := range s.held {
-		if r.Full {
-			s.held[i].toldAt = coflow.Never
-		} else if len(r.MoreAcks) == 0 {
-			s.held[i].toldAt = min(s.held[i].toldAt, r.SentAt)
-		}
-	}
-	s.tellIf(func(one success) bool { return isSaved(one.toldAt) })
 	for _, one := range s.held[:min(len(s.held), wire.MaxUnsavedAcks)] {
 		keys = append(keys, one.to.key)
 	}
@@ -88,7 +79,7 @@ func (s *successes) logged(keys []coflow.FlowKey) {
 
 // sendOnceSaved sends a flow's success, behind the payload so far.
 func (f *acksWriter) sendOnceSaved(to streamAddress, message wire.Local) {
-	one := success{to, message, f.successes.taken, coflow.Never}
+	one := success{to, message, f.successes.taken}
 	if f.hasNewAcks() {
 		one.batch++
 	}

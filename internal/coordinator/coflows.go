@@ -17,7 +17,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -151,7 +150,6 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
 	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
-	logIsOlder := c.term.Setup().Protocol() < compat.Committed
 	counted := func(found registry.Coflow, err error) {
 		c.term.counts.registration(found.State, err)
 		if err == nil && found.State == coflow.Queued {
@@ -159,9 +157,6 @@ func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 		}
 		if err == nil {
 			c.term.options.Timed(Registering, time.Since(began))
-		}
-		if err == nil && logIsOlder {
-			found = c.term.noteOlderTicket(request, found)
 		}
 		done(found, err)
 	}

@@ -7,10 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/shufflefair/shufflefair/internal/auth/trust"
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -42,16 +39,4 @@ func (s coflowService) AddEntrance(ctx context.Context, request *apiv1.AddEntran
 		_, err = await(ctx, add, request)
 	}
 	return new(apiv1.AddEntranceResponse), err
-}
-
-// noteOlderTicket tells the planner what a log of protocol 12 cannot: whether a registration's ticket works on any host.
-// It returns the coflow from which to make that ticket.
-func (t *term) noteOlderTicket(request *apiv1.RegisterRequest, found registry.Coflow) registry.Coflow {
-	provisional, _ := trust.ReadTicket(request.ProvisionalTicket) // It has been checked, if there is one.
-	if request.AnyEntrance {
-		found = found.ForAnyEntrance()
-	}
-	worksAnywhere := request.AnyEntrance || provisional.AnyEntrance
-	t.inbox.post(func(p *plan.Planner, now coflow.Time) { p.Ticketed(now, found.ID, worksAnywhere) })
-	return found
 }

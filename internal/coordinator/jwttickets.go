@@ -10,7 +10,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // A standing ticket or a quota names the token that got it, so that a revocation voids it. No JWT is stored, so all that one
@@ -80,16 +79,10 @@ func standIns(s *registry.Setup) (all []uint64) {
 
 // ticketsEpoch returns the Epoch of the caller's standing ticket.
 func (c call) ticketsEpoch(s *registry.Setup) uint64 {
-	if !issuer.IsJWT(c.secret) || s.Protocol() < compat.Committed {
+	if !issuer.IsJWT(c.secret) {
 		return 0
 	}
 	return s.Epoch
-}
-
-// isCurrent reports whether a token is a stored one, or the stand-in of a present rule.
-func isCurrent(s *registry.Setup, token trust.TokenHash) bool {
-	_, stored := s.Caller(token)
-	return stored || slices.ContainsFunc(rulesOf(s.Issuers), func(r issuersRule) bool { return r.standIn(s) == token })
 }
 
 // revokeShutOut completes a change of the issuers. New keys revoke nothing, since replacing those is routine.

@@ -1,17 +1,12 @@
 package coordinator_test
 
 import (
-	"path/filepath"
 	"testing"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
-	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -128,30 +123,4 @@ func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) (*cluster, str
 		t.Error("agents take the ticket")
 	}
 	return c, ticket
-}
-
-// GC1
-func TestARemovedIssuersQuotaEndsNothingBeforeTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
-	ctx, admin := patient(t), connect(t, c, "admin")
-	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann")))(t)
-	if err := c.Members[0].TakeOlderState("former"); err != nil {
-		t.Fatal(err)
-	}
-	agent := must(config.LoadAgent(config.Overrides{File: filepath.Join(c.Host("h0"), config.FileName)}))(t).Trust
-	ann, lease := admin.As(sso.JWT("ann")), homes.NewQuotaCall(agent, home.Question{Slots: 8})
-	if err := ann.Call(ctx, apiv1.CoflowServiceLeaseQuotaProcedure, lease.Request, lease.Answer); err != nil {
-		t.Fatal(err)
-	}
-	first, second := must(ann.Register(ctx, client.Registration{}))(t), must(ann.Register(ctx, client.Registration{}))(t)
-	cancel := func(id client.ID) error {
-		request := &apiv1.HandOverRequest{UnderQuota: lease.Answer.Quota.GetFirstId(), Cancel: &apiv1.CancelRequest{Id: uint64(id)}}
-		return admin.As(agent.Pass()).Call(ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
-	}
-	before := cancel(first.ID)
-	must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: issuertest.Name}))(t)
-	if after := cancel(second.ID); before != nil || after == nil {
-		t.Errorf("a cancel gets %v before the removal, and %v after it", before, after)
-	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -53,8 +52,5 @@ func (c call) ownerOfEncrypted(ctx context.Context, encrypted [][]byte) (registr
 func (c call) holderOfQuota(h coflow.Host, first coflow.ID) (by registry.Caller, held bool) {
 	var quota registry.Quota
 	c.term.state.read(func(r *registry.Registry) { quota, held = r.QuotaAt(h, first) })
-	if setup := c.term.Setup(); held && setup.Protocol() < compat.Committed { // An older leader leaves a removed issuer's quotas.
-		held = isCurrent(setup, quota.Token)
-	}
 	return registry.Caller{Tenant: quota.Tenant}, held
 }

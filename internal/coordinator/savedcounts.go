@@ -7,7 +7,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -120,9 +119,6 @@ func (t *term) wasDeaf(at coflow.Time) bool {
 // listAbsent keeps the log's lists of absent and owing hosts up to date.
 func (t *term) listAbsent() {
 	setup := t.Setup()
-	if setup.Protocol() < compat.Committed {
-		return
-	}
 	var listed plan.Predecessor
 	t.state.read(func(r *registry.Registry) { listed = r.Predecessor() })
 	var savedUpTo coflow.Time

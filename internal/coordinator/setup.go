@@ -164,8 +164,8 @@ func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
-	d.KeepsAlive = s.Protocol() >= compat.Committed
-	if s.Era != 0 && s.Protocol() >= compat.Committed {
+	d.KeepsAlive = true
+	if s.Era != 0 {
 		d.ListsStandIns, d.StandIns = true, standIns(s)
 	}
 	for _, e := range s.Revoked {

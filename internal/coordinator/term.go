@@ -11,7 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/inferred"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -146,8 +145,8 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
-	if protocol := t.Setup().Protocol(); protocol >= compat.Committed && !config.Predecessor.ListedAbsent {
-		t.replica.Submit(replica.Proposal{Entry: registry.Encode(protocol, wallTime(), registry.Absent{Epoch: epoch}), First: true, Done: func(any, error) {}})
+	if !config.Predecessor.ListedAbsent {
+		t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), registry.Absent{Epoch: epoch}), First: true, Done: func(any, error) {}})
 	}
 	t.setTicketClock()
 	t.ready = clock.Now()
@@ -420,12 +419,9 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
 	countsLag, countsCurrent := t.judgeCounts(now)
 	hostReturned := countsLag && t.hostReturned()
-	confirmsUsage := t.Setup().Protocol() >= compat.Committed
 	return func(l *wire.Lease) {
 		l.CountsLag, l.CountsCurrent, l.HostReturned = countsLag, countsCurrent, hostReturned
-		if confirmsUsage {
-			t.usage.confirm(l)
-		}
+		t.usage.confirm(l)
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
 		t.renewals.noteLease(now, l)

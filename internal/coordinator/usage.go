@@ -12,7 +12,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -114,13 +113,13 @@ func (t *term) saveUsage() {
 			continue
 		}
 		last = time.Now()
-		switch news, protocol := t.usage.take(), t.Setup().Protocol(); {
+		switch news := t.usage.take(); {
 		case len(news.Use) == 0:
-		case len(news.Batches) == 0 || protocol < compat.Committed:
+		case len(news.Batches) == 0:
 			if _, err := t.propose(t.ctx, news.Use); err != nil && t.ctx.Err() == nil {
 				t.log.Warn("cannot save the usage of unregistered traffic", "error", err)
 			}
-		case t.insist(registry.Encode(protocol, wallTime(), news)):
+		case t.insist(registry.Encode(t.Setup().Protocol(), wallTime(), news)):
 			t.state.read(func(r *registry.Registry) { t.usage.saved.Store(new(r.UsedBatches())) })
 		}
 	}

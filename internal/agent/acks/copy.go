@@ -42,7 +42,6 @@ type Copy struct {
 	size, limit int      // It is written anew before it passes the limit.
 	retryAt     coflow.Time
 	failing     bool
-	wasOlder    bool
 }
 
 // OpenCopy returns what earlier agents have left under that header. The path is empty if the machine has no place in memory.
@@ -51,16 +50,9 @@ func OpenCopy(path string, header func() []byte, source Source) (_ *Copy, saved 
 	c := &Copy{source: source, path: path, header: header}
 	if records, ours := bytes.CutPrefix(file, header()); ours {
 		saved, _ = source.Decode(records)
-		c.wasOlder = !bytes.HasPrefix(file, c.preamble())
 	}
 	return c, saved
 }
-
-// preamble ends in an empty record, which no agent of protocol 12 writes.
-func (c *Copy) preamble() []byte { return c.source.appendRecord(c.header(), Contents{}) }
-
-// WasOlder reports whether the last agent on this machine was one of protocol 12.
-func (c *Copy) WasOlder() bool { return c.wasOlder }
 
 // Path returns where the copy is kept.
 func (c *Copy) Path() string { return c.path }
@@ -104,7 +96,7 @@ func (c *Copy) draft() (err error) {
 	if estimate > maxCopy { // Payload waits meanwhile, so they are not even encoded.
 		return errTooManyToCopy
 	}
-	text := c.source.Encode(c.preamble(), all)
+	text := c.source.Encode(c.header(), all)
 	c.size, c.limit = len(text), 2*len(text)+slack
 	switch {
 	case c.size > maxCopy:

@@ -19,7 +19,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -28,15 +27,11 @@ import (
 
 // takeTicket asks the home for a ticket, and never says that it has arrived.
 func (b *testbed) takeTicket(token string) string {
-	return b.takeTicketIn(compat.Supported().String(), token)
-}
-
-func (b *testbed) takeTicketIn(protocols, token string) string {
 	conn := must(net.Dial("unix", wire.HomeSocket(b.Socket(0))))
 	defer conn.Close()
 	reply := must(rpc.NewClient(b.ctx, conn, time.Minute).Call(b.ctx, nil, wire.Call{
 		Path:    apiv1.CoflowServiceRegisterProcedure,
-		Headers: []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + token}, {Name: compat.Header, Value: protocols}},
+		Headers: []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + token}},
 		Body:    must(proto.Marshal(&apiv1.RegisterRequest{Name: "unconfirmed", Provisional: true})),
 	}))
 	admitted := new(apiv1.RegisterResponse)
@@ -162,14 +157,6 @@ func TestAProvisionalTicketIsStoredBeforeItIsGiven(t *testing.T) {
 	b.check(revive())
 	if cf := must(b.job.Register(b.ctx, client.Registration{Provisional: true})); cf.Provisional {
 		t.Errorf("with a leader it gave %+v", cf)
-	}
-}
-
-// AB4.
-func TestAClientThatWouldNotWaitForTheStoreGetsNoTicket(t *testing.T) {
-	b := newTestbed(t)
-	if b.takeTicketIn("", b.Secrets.TenantTokens[cluster.DefaultTenant]) != "" {
-		t.Error("a client of protocol 12 has a provisional ticket")
 	}
 }
 

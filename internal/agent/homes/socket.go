@@ -9,7 +9,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
@@ -53,13 +52,10 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 		})
 	}
 	var token string
-	var protocols compat.Range
 	for _, h := range call.Headers {
 		switch h.Name {
 		case "Authorization":
 			token = strings.TrimPrefix(h.Value, "Bearer ")
-		case compat.Header:
-			protocols = compat.ParseRange(h.Value)
 		}
 	}
 	registration, arrived, cancel := new(apiv1.RegisterRequest), new(apiv1.HandOverRequest), new(apiv1.CancelRequest)
@@ -80,8 +76,6 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 	case registration.ProvisionalTicket != "":
 		s.serveRedemption(token, registration.ProvisionalTicket, reply)
 	default:
-		// An older client asks by default, and would use its ticket before that is stored.
-		registration.Provisional = registration.Provisional && protocols.Newest >= compat.Committed
 		s.serveAdmission(token, registration, reply)
 	}
 	return nil, true

@@ -23,7 +23,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -53,7 +52,6 @@ func relay[In any](s *Server, call func(context.Context, *client.Client, In) (an
 			return
 		}
 		ctx := context.WithValue(r.Context(), tokenKey{}, strings.TrimSpace(token))
-		ctx = context.WithValue(ctx, protocolsKey{}, compat.ParseRange(r.Header.Get(tunnel.ProtocolHeader)))
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		out, err := call(ctx, caller, in)
@@ -94,10 +92,10 @@ type registration struct {
 	Provisional bool `json:"provisional"`
 
 	anyEntrance bool
-	keptAliveMs uint32 // in place of IdleMs, if the caller's keep-alives will count
+	keptAliveMs uint32 // in place of IdleMs, for a caller that sends keep-alives
 }
 
-// takeQuery reads what is in the URL so that an agent of protocol 12, whose tickets all work on any host, skips it.
+// takeQuery reads the options that are given in the URL.
 func (r *registration) takeQuery(query url.Values) error {
 	r.anyEntrance = query.Has("entrances")
 	if r.anyEntrance && query.Get("entrances") != "any" {
@@ -125,7 +123,7 @@ func credentialOf(ctx context.Context) homes.Credential {
 // register states this host, since the caller may share its name with programs on others.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
 	r.Name = cmp.Or(r.Name, rand.Text())
-	if r.keptAliveMs != 0 && s.agent.KeepsAlive() {
+	if r.keptAliveMs != 0 {
 		r.IdleMs = r.keptAliveMs
 	}
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
@@ -164,15 +162,6 @@ type sealing struct {
 	Provisional bool `json:"provisional"`
 }
 
-// protocolsKey finds the range that a request has stated.
-type protocolsKey struct{}
-
-// meansDelivered reports whether the caller may take success for that. A Python block of protocol 12 leaves Provisional out when
-// it repeats a call. Each of its other seals is followed by a wait for the same end.
-func (r sealing) meansDelivered(ctx context.Context) bool {
-	return r.Received && (r.Provisional || r.Caller != 0 && ctx.Value(protocolsKey{}).(compat.Range).Newest == compat.Committed-1)
-}
-
 // seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
 func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
 	if r.Hosts != nil {
@@ -190,7 +179,7 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 	if isUnanswered(err) {
 		s.home.PursueSeal(by.Token, request)
 	}
-	if err == nil && r.meansDelivered(ctx) {
+	if err == nil && r.Received && r.Provisional {
 		err = awaitCompletion(ctx, caller, r.ID)
 	}
 	return object{}, err

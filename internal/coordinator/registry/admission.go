@@ -309,7 +309,6 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Revived:   c.live.revived,
 
 		AssumesAnyHost: c.assumesAnyHost(),
-		OlderTickets:   c.live.olderTickets,
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)

@@ -157,13 +157,6 @@ func (s *Setup) WithAnyEntrance(entrances []coflow.Host, asked bool) []coflow.Ho
 	return entrances
 }
 
-// ForAnyEntrance returns the coflow for the ticket of a registration that has asked for any host, where the protocol cannot
-// record that.
-func (c Coflow) ForAnyEntrance() Coflow {
-	c.anyEntrance = c.HasEntrance && !c.Sealed
-	return c
-}
-
 // recordOlderTickets follows the upgrade to compat.Committed. Until then, the log did not have all that a ticket could begin.
 func (r *Registry) recordOlderTickets() {
 	for _, c := range r.live {

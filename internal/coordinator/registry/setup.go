@@ -181,8 +181,6 @@ func (s *Setup) cluster() plan.Cluster {
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
 		Modes:    map[coflow.Host]coflow.Mode{},
 		Names:    make(map[coflow.Host]string, len(s.Hosts)),
-
-		LogIsOlder: s.Protocol() < compat.Committed,
 	}
 	for _, t := range s.Tenants {
 		c.Weights[t.ID] = t.Weight

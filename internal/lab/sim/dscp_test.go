@@ -32,5 +32,4 @@ func TestMarkedPacketsKeepThePromisesUnderFaults(t *testing.T) {
 	c.Workload.ScaleDown(250)
 	c.Chaos, c.Transports, c.DSCP = true, BothTransports, coflow.UsualDSCP
 	play(t, c)
-	inAnUpgrade(t, c, true, func(t *testing.T, c Config) { play(t, c) })
 }

@@ -69,20 +69,8 @@ func TestLongFaultsAndSecondEvents(t *testing.T) {
 				}
 			}
 			check(t, c)
-			inAnUpgrade(t, c, test.name == "a tunnel beside a dead host", check)
 		})
 	}
-}
-
-// inAnUpgrade repeats a check before `upgrade finish`.
-func inAnUpgrade(t *testing.T, c Config, showsAB6 bool, check func(*testing.T, Config)) {
-	t.Run("in an upgrade", func(t *testing.T) {
-		if showsAB6 && testenv.ExpectedToFail(t, testenv.Bug{ID: "AB6", Symptom: `promises broken: complete_after_ack\n`}) {
-			return
-		}
-		c.unfinished = true
-		check(t, c)
-	})
 }
 
 // A sender's restart voids credit, which its receiver grants again. That one's successor must not add to the same window.
@@ -132,12 +120,6 @@ func TestHarshRunsInRacksThatOnceFailed(t *testing.T) {
 func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	t.Parallel()
 	playHarsh(t, 443)
-	c, err := Harsh(443)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Workload.ScaleDown(250)
-	inAnUpgrade(t, c, true, func(t *testing.T, c Config) { play(t, c) })
 }
 
 // journal/measurements/in-place-in-the-simulator.md says what these seeds once broke.

@@ -76,7 +76,6 @@ type Config struct {
 	wholeSegments bool          // windows count in units that are too large for probes
 	eager         bool          // every thread is woken for every window, however little there is to do
 	fromAccept    bool          // the audit takes no reader to wait before its task has been given it
-	unfinished    bool          // the cluster is in an upgrade that is never finished
 	portsOnly     bool          // the audit is told nothing of racks either, so it asks for all that the hosts' ports promise
 }
 
@@ -272,9 +271,6 @@ func (s *simulation) newControl() error {
 	c.homes, c.awaitingStart = make([]*tenantHome, len(s.Workload.Tenants)), map[coflow.ID]func(){}
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings, Protocol: compat.Newest}
-	if s.unfinished {
-		setup.Protocol = compat.Committed - 1
-	}
 	for i, t := range s.Workload.Tenants {
 		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
 	}

@@ -32,8 +32,6 @@ type Report struct {
 	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,
 	// or has seen a host leave that may have had one.
 	HadConnections bool
-	// AsksFirst is false only from an agent of protocol 12, which holds no retry and keeps no fence.
-	AsksFirst bool
 	// CountsTerm is that of the last leader that has set CountsLag or CountsCurrent, or 0. CountsLagged says which it was.
 	CountsTerm   uint64
 	CountsLagged bool

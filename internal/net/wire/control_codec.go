@@ -59,7 +59,6 @@ func (r *Report) walk(f *fields) {
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
 	boolean(f, 97, &r.InPlaceFault)
-	boolean(f, 99, &r.AsksFirst)
 }
 
 func (m *RefusedMove) walk(f *fields) {

@@ -199,7 +199,6 @@ func (cn *Connections) queueTally(c *hostCoflow) {
 func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
 	r.RefusedMoves = cn.refused.Take(r.Full)
 	r.HadConnections = cn.talliedRevived || cn.sawHostLeave
-	r.AsksFirst = true
 	r.Unread = cn.unread.Oldest()
 	r.Tallies, more = cn.takeTallies(r.Full, rates)
 	return more

@@ -156,29 +156,3 @@ func TestACountThatBothEndsHaveLostStaysALowerBound(t *testing.T) {
 	c.lead(2*time.Second, 0, 0)
 	c.wantFinalCount(1, false)
 }
-
-// OE3
-func TestAnOlderLeaderHasSavedWhatItHasLongHadWithoutComplaint(t *testing.T) {
-	for name, story := range map[string]struct {
-		edit  func(*wire.Lease)
-		saved bool
-	}{
-		"an older leader":    {func(l *wire.Lease) { l.CommitsRetries = false }, true},
-		"its saves are late": {func(l *wire.Lease) { l.CommitsRetries, l.KeepMarks = false, true }, false},
-		"it misses reports":  {func(l *wire.Lease) { l.CommitsRetries, l.Resync = false, true }, false},
-		"one that would say": {func(l *wire.Lease) { l.CommitsRetries = true }, false},
-	} {
-		n := newTestNet(t, 1)
-		a, toldAt := n.hosts[0], n.now
-		for n.now < toldAt+2*counts.KeptFor {
-			if n.now < toldAt+counts.KeptFor && a.SavedByOlderLeader(toldAt) {
-				t.Fatalf("%s: it passes for saved after %v", name, n.now-toldAt)
-			}
-			a.lease(story.edit)
-			n.run(Heartbeat)
-		}
-		if a.SavedByOlderLeader(toldAt) != story.saved {
-			t.Errorf("%s: saved should be %v", name, story.saved)
-		}
-	}
-}

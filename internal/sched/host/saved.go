@@ -8,7 +8,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
-	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 )
 
@@ -31,13 +30,6 @@ func (a *Acks) Save() (saved []SavedAcks, version uint64) {
 		}
 	}
 	return saved, a.version + a.counts.keeper.Version()
-}
-
-// SavedByOlderLeader stands in for a lease's SavedAcks under a leader of protocol 12, which says only when its saves are late.
-// It reports whether the log has what a report of some time has told.
-func (h *Host) SavedByOlderLeader(toldAt coflow.Time) bool {
-	rp := h.reporter
-	return h.Receiver.retries.leaderIsOlder && rp.answeredAt-counts.KeptFor >= max(toldAt, rp.fullAt, rp.savesLateAt)
 }
 
 // HasNew reports whether TakeNew may have any to return.

@@ -27,11 +27,6 @@ type inquiry struct {
 	revived   bool     // See Admission.
 
 	assumesAnyHost bool // See Admission.
-
-	// These are for an unfinished upgrade.
-	reach      reach
-	loggedSeal *coflow.Seal // as the log has it
-	lastCall   lastCall
 }
 
 // A question waits for a host's answer.
@@ -54,7 +49,7 @@ const (
 func (c *activeCoflow) askHosts(now coflow.Time) {
 	c.sealedAt = now
 	for r := range c.evidence.All() {
-		if !r.Answered || c.isOlder() { // An older leader has fenced nobody.
+		if !r.Answered {
 			c.ask(question{r.Host, entrance, now})
 		}
 	}
@@ -189,7 +184,7 @@ func (p *Planner) pursueInquiries(now coflow.Time) {
 			for c.reported < len(c.questions) && c.hasReported(c.questions[c.reported]) {
 				c.reported++
 			}
-			if c.due || c.reported == len(c.questions) && c.open == 0 && c.allAcked(now) && c.nextUnheard() == nil {
+			if c.due || c.reported == len(c.questions) && c.open == 0 && c.allAcked(now) {
 				c.due = false
 				c.judge(now, false)
 			}
@@ -322,12 +317,8 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 		facts.FlowsArrived = facts.FlowsArrived && !(c.inherited && p.isCatchingUp(now, c.tallied && !slices.ContainsFunc(facts.Hosts, isDoubtful)))
 	}
 	switch v := verdict.Decide(facts); v.State {
-	case coflow.Active:
-		c.lastCall = lastCall{}
 	case coflow.Complete:
-		if !c.awaitsLastCall(now) {
-			c.end(v.State, "")
-		}
+		c.end(v.State, "")
 	case coflow.Unverified:
 		reason := fmt.Sprintf("%s cannot show that its connections were read to their ends: %s", p.name(v.Host), v.Cause)
 		c.endAs(Ending{State: v.State, Reason: reason, Unaccepted: v.Unaccepted})
@@ -405,8 +396,6 @@ func (c *activeCoflow) missingEvidence() string {
 		return fmt.Sprintf("; attempt %d of flow %d, which its seal names, did not arrive", c.awaitedAttempts[0].Number, c.awaitedAttempts[0].Flow)
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
-	case c.nextUnheard() != nil:
-		return fmt.Sprintf("; %s is silent, and a coflow from before `shufflefair upgrade finish` waits until it reports or is removed", c.shard.planner.name(c.nextUnheard().id))
 	case len(c.questions) > 0:
 		return fmt.Sprintf("; a connection on %s has not been seen to end", c.shard.planner.name(c.questions[0].host))
 	}

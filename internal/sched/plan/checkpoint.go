@@ -227,9 +227,6 @@ func (c *activeCoflow) save(to *Progress, sinks *[]SinkBytes) {
 	*to = Progress{}
 	to.Coflow, to.Busiest, to.Width, to.Idle = c.ticket.Coflow, c.busiest, uint32(len(c.hosts.entries)), c.savedIdleness
 	to.Acked, to.Retries, to.Tallies = coflow.SetOf(c.newAcks), c.retries.save(), c.evidence.Save()
-	if c.isOlder() {
-		to.Retries = inOlderForm(to.Retries)
-	}
 	c.marks.save(to, sinks)
 	c.savedAcks = uniteLike(c.marks.folded, c.savedAcks, to.Acked)
 	c.newAcks = nil

@@ -81,7 +81,6 @@ type host struct {
 	hadConnections bool             // See wire.Report.
 	heldRetries    []coflow.FlowKey // as of the last report
 	fences         []fence
-	asksFirst      bool // Its agent does, and has told this leader of all that it began unasked. See wire.Report.
 
 	awaitedAcks awaitedAcks
 	first       firstReport

@@ -61,7 +61,6 @@ func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
 	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
 		s.Vouched = nil
 	}
-	c.loggedSeal, s = s, c.withUnloggedEntrances(s)
 	again := c.seal != nil
 	widens := again && !namesAnyHost(c.seal) && namesAnyHost(s) && !s.Received
 	if again && namesAnyHost(c.seal) && !namesAnyHost(s) { // A redemption has shown that the ticket lists its entrances.

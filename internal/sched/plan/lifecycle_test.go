@@ -183,7 +183,7 @@ func TestRetriesComeOutAlikeInAnyOrderOfReportsAndCheckpoints(t *testing.T) {
 			all.Merge(save)
 		}
 		var restored retries
-		restored.restore(all.Retries, false)
+		restored.restore(all.Retries)
 		want := 0
 		for _, attempts := range said {
 			for n := len(attempts) - 1; n > 0 && !attempts[n][wire.Delivered]; n-- {
@@ -494,22 +494,6 @@ func TestAFailedAttemptLetsNoLowerOneBeginUncommitted(t *testing.T) {
 	}
 }
 
-func TestARetryFromBeforeTheUpgradeEndsAfterIt(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.logIsOlder = true
-	l.report(1, attempt(0, 1, wire.Begun, 1))
-	l.pass(shards * CheckpointPeriod)
-	if got := l.saved.Retries; len(got) != 1 || got[0] != (Retry{Begun: 1}) {
-		t.Fatalf("the log of protocol 12 is given %+v", got)
-	}
-	l.logIsOlder = false
-	l.report(1, ack(0, 1))
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.want(coflow.Active, "")
-	l.report(1, attempt(0, 1, wire.Failed, 1))
-	l.want(coflow.Complete, "")
-}
-
 // RC3.
 func TestAFailureOnOneHostEndsARetryOnlyThere(t *testing.T) {
 	l := newTerm(t, Progress{})
@@ -551,13 +535,6 @@ func TestNoCoflowWaitsForAReaderOnARemovedHost(t *testing.T) {
 	l.removeHost2(4)
 	l.beat(2*housekeepingPeriod, 0, 1)
 	l.want(coflow.Complete, "")
-}
-
-// VB1, as long as the log is of protocol 12.
-func TestAFailedAttemptEndsNoOtherWaitBeforeTheUpgrade(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.logIsOlder = true
-	l.failAHigherAttempt()
 }
 
 // The retry runs from host 1 to host 2, which are cut off. Host 0 has aborted a second writer of it.

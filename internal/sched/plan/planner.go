@@ -70,7 +70,6 @@ type Planner struct {
 	savedUpTo          CheckpointNumber // See Saved.
 	hasOldEarlyReports bool
 	hasNewRetries      bool // See Retried.
-	logIsOlder         bool // See Cluster.
 }
 
 // New returns a planner that knows nothing yet.
@@ -139,7 +138,6 @@ func (p *Planner) runShards(rows int, do func(shard int)) {
 func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.revision = cluster.Revision
 	p.names = cluster.Names
-	p.logIsOlder = cluster.LogIsOlder
 	p.config.ClosedUpTo = max(p.config.ClosedUpTo, cluster.ClosedUpTo)
 	p.idle = cluster.Idle
 	p.weights = cluster.Weights
@@ -197,9 +195,6 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived, c.assumesAnyHost = a.Turnover, a.Revived, a.AssumesAnyHost
-	if a.OlderTickets || s.planner.logIsOlder {
-		c.reach = unknownReach
-	}
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
@@ -211,7 +206,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 // restore starts a coflow from what earlier leaders have saved.
 func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.savedAcks = slices.Clone(saved.Acked)
-	c.retries.restore(saved.Retries, c.isOlder())
+	c.retries.restore(saved.Retries)
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.evidence = verdict.Restore(saved.Tallies)

@@ -90,7 +90,6 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 		h.freshAt = h.markerAt
 		h.markerLease = 0
 	}
-	h.noteRelease(r)
 }
 
 // applyReports takes the watermarks before the acknowledgements, so that a coflow does not complete without its last bytes.

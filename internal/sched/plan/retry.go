@@ -15,7 +15,7 @@ import (
 type Retry struct {
 	Flow coflow.FlowID
 	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over also
-	// ends all lower attempts, on all hosts. Protocol 12 has only such records: see inOlderForm.
+	// ends all lower attempts, on all hosts.
 	Only  uint32
 	Host  coflow.Host
 	Begun uint32 // the highest attempt that a reader has asked for
@@ -197,9 +197,8 @@ func (r *retries) save() []Retry {
 	return news
 }
 
-// restore keeps an attempt that has begun in the older form as one on any host, until it is heard of. An older leader's
-// Over may stand for a failure, so that is left to the agents to repeat.
-func (r *retries) restore(saved []Retry, isOlder bool) {
+// restore keeps an attempt that has begun in the older form as one on any host, until it is heard of.
+func (r *retries) restore(saved []Retry) {
 	for _, retry := range saved {
 		if retry.Only == 0 && retry.running() {
 			r.merge(Retry{Flow: retry.Flow, Only: retry.Begun, Host: coflow.AnyHost, Begun: retry.Begun})
@@ -207,7 +206,7 @@ func (r *retries) restore(saved []Retry, isOlder bool) {
 		if retry.Only != 0 {
 			r.merge(retry)
 			r.locate(retry)
-		} else if retry.Over > 0 && !isOlder {
+		} else if retry.Over > 0 {
 			r.merge(Retry{Flow: retry.Flow, Over: retry.Over})
 		}
 	}
@@ -278,11 +277,6 @@ func (p *Planner) Retries() (news []Progress) {
 		}
 		s.begun = s.begun[:0]
 	}
-	for i := range news {
-		if c := p.activeCoflow(news[i].Coflow); c == nil || c.isOlder() {
-			news[i].Retries = inOlderForm(news[i].Retries)
-		}
-	}
 	return news
 }
 
@@ -351,7 +345,6 @@ func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
 	if c.retries.note(heard) {
 		c.activeAt = now
 		c.unsaved = true
-		c.lastCall = lastCall{}
 		if ack.Stage == wire.Delivered { // A seal may name it, and only its two hosts know of it so far.
 			c.saveUrgently()
 		}

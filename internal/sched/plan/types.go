@@ -39,8 +39,6 @@ type Cluster struct {
 	Names    map[coflow.Host]string      // optional; they appear in the reasons why coflows fail
 	Racks    []Rack                      // those whose uplinks have a capacity
 	Removals []Removal                   // as far as an unfinished coflow may have used their hosts
-	// LogIsOlder says that the cluster has yet to be upgraded to compat.Committed.
-	LogIsOlder bool
 
 	ClosedUpTo coflow.Arrival // raises that of the Config, if this change has made tickets void
 }
@@ -70,8 +68,6 @@ type Admission struct {
 	Revived bool
 	// AssumesAnyHost says that the ticket is adopted, and that only its redemption will tell whether it works on any host.
 	AssumesAnyHost bool
-	// OlderTickets says that it was active before the upgrade to compat.Committed. See unfinished.go.
-	OlderTickets bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
