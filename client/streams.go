@@ -107,7 +107,6 @@ const ConfirmExplicitly ReceiveOption = 1
 type Reader struct{ r *stream.Reader }
 
 // Receive attaches to a flow that is sent to this host, before or after its sender opens it. A refusal comes from Read.
-// It waits only for a retry, until the coflow cannot complete without that or has ended. That may take a leader.
 // The flow is aborted if ctx ends before it does.
 func (c *Client) Receive(ctx context.Context, ticket string, flow Flow, options ...ReceiveOption) (*Reader, error) {
 	if c.session == nil {

@@ -213,6 +213,3 @@ func (s *Seal) AcceptsLossOn(h Host) bool {
 	_, strict := slices.BinarySearch(s.Strict, h)
 	return s.AcceptBroken && !strict
 }
-
-// IsRetry reports whether a key is that of a stream's later attempt.
-func (k FlowKey) IsRetry() bool { return k.Attempt > 0 && k.Flow < FirstTunnelFlow }

@@ -210,10 +210,6 @@ func (t *term) Seal(id coflow.ID, s coflow.Seal) {
 	}
 }
 
-func (t *term) Retried(id coflow.ID, saved []plan.Retry) {
-	t.inbox.post(func(p *plan.Planner, _ coflow.Time) { p.Retried(id, saved) })
-}
-
 func (t *term) End(id coflow.ID, s coflow.State) {
 	t.noteChange(id)
 	t.inbox.change(plan.Change{Kind: plan.End, Coflow: id, State: s})
@@ -309,9 +305,6 @@ func (t *term) proposeStarts() {
 	}
 	if starts := t.planner.Starts(); len(starts) > 0 {
 		propose(registry.Starts(starts))
-	}
-	if retries := t.planner.Retries(); len(retries) > 0 {
-		propose(registry.Checkpoint(retries))
 	}
 }
 

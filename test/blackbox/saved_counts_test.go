@@ -124,9 +124,6 @@ func TestACompleteCoflowShowsItsSizes(t *testing.T) {
 
 // A retry succeeds at a host that is cut off. The aborted attempt at another host must not hide its size.
 func TestAnAbortHidesNoFinishedFlow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C160", Symptom: "h1: context deadline exceeded", Parallel: true}) {
-		return
-	}
 	retryAtAnotherHost(t, func(x trial, ticket string, size int) {
 		t.Cleanup(x.injectOn("cut-leases", 1))
 		x.runTasks(ticket, client.Flow{Attempt: 1}, 0, 1, size)

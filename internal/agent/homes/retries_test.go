@@ -7,10 +7,9 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// C113. Only the log can tell the next leader of the retry.
+// Only the seal tells the next leader of the retry.
 func TestNoLeaderCompletesACoflowDuringARetryWhoseHostsAreCutOff(t *testing.T) {
 	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
@@ -19,7 +18,9 @@ func TestNoLeaderCompletesACoflowDuringARetryWhoseHostsAreCutOff(t *testing.T) {
 	r := must(b.job.Receive(b.ctx, cf.Ticket, retry))
 	mend := must(b.Inject(b.ctx, fault.CutAgent, 0))
 	b.check(must(b.Inject(b.ctx, fault.KillCoordinators, 0))())
-	must(b.to.Seal(b.ctx, cf.ID, client.FirstFlows(1)))
+	seal := client.FirstFlows(1)
+	seal.Attempts = map[client.FlowID]uint32{retry.ID: retry.Attempt}
+	must(b.to.Seal(b.ctx, cf.ID, seal))
 	time.Sleep(time.Second)
 	if shown := must(b.to.Get(b.ctx, cf.ID)); shown.State != client.Active {
 		t.Errorf("during its retry the coflow is %v", shown.State)
@@ -30,32 +31,20 @@ func TestNoLeaderCompletesACoflowDuringARetryWhoseHostsAreCutOff(t *testing.T) {
 	must(b.to.Wait(b.ctx, cf.ID))
 }
 
-// C113 and VB12.
-func TestAHeldRetryGivesNoByteAndKeepsNoFlowFromItsListener(t *testing.T) {
+func TestAListenerGetsARetryAndTheFlowBehindItInAnOutage(t *testing.T) {
 	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	listener := must(b.to.Listen(b.ctx, cf.Ticket))
-	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	offer := func(flow client.Flow) *client.Reader {
 		must(io.WriteString(must(b.from.Send(b.ctx, cf.Ticket, flow, "h2")), payload))
 		return must(listener.Accept())
 	}
 	retry := offer(client.Flow{Attempt: 1})
-	read := make(chan error, 1)
-	go func() {
-		_, err := retry.Read(make([]byte, 1))
-		read <- err
-	}()
 	must(offer(client.Flow{ID: 1}).Read(make([]byte, 1)))
-	time.Sleep(2 * time.Second)
-	if len(read) > 0 {
-		t.Error("a retry has begun that no leader knows of")
-	}
-	b.check(revive())
-	b.check(<-read)
+	must(retry.Read(make([]byte, 1)))
 }
 
-// C160.
 func TestTheRetryOfAFailedFlowMovesInAnOutage(t *testing.T) {
 	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
@@ -82,9 +71,6 @@ func TestTheRetryOfAFailedFlowMovesInAnOutage(t *testing.T) {
 
 // Neither host knows that the first attempt was not delivered.
 func TestARetryMovesInAnOutage(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "C160", Symptom: "has had no byte", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t)
 	cf := must(b.job.Register(b.ctx, client.Registration{}))
 	listener := must(b.to.Listen(b.ctx, cf.Ticket))

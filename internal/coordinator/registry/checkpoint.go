@@ -40,7 +40,6 @@ type mergedCount struct {
 	service coflow.Bytes
 	wider   uint32 // by so many hosts
 	exact   bool
-	retries []plan.Retry
 }
 
 func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
@@ -51,9 +50,6 @@ func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		}
 		if n.wider > 0 {
 			r.tenants[n.active.Tenant].width += int(n.wider)
-		}
-		if len(n.retries) > 0 {
-			r.observer.Retried(n.active.ID, n.retries)
 		}
 		r.raiseService(now, n.active, n.service)
 	}
@@ -70,5 +66,5 @@ func (r *Registry) mergeProgress(c *record, more *plan.Progress) mergedCount {
 	if c.openBytes == 0 || len(more.Marks) > 0 || len(progress.Marks) != marks {
 		c.openBytes = progress.OpenBytes()
 	}
-	return mergedCount{active: c, service: progress.ServiceWith(c.openBytes), wider: uint32(c.knownWidth() - width), retries: slices.Clone(more.Retries)}
+	return mergedCount{active: c, service: progress.ServiceWith(c.openBytes), wider: uint32(c.knownWidth() - width)}
 }

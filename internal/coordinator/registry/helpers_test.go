@@ -60,8 +60,6 @@ func (m *mirror) expect(ok bool, what string, id coflow.ID) {
 
 func (m *mirror) Configure(c plan.Cluster) { m.cluster = c }
 
-func (m *mirror) Retried(coflow.ID, []plan.Retry) {}
-
 func (m *mirror) Started(s plan.Start) { m.starts = append(m.starts, s) }
 
 func (m *mirror) Admit(a plan.Admission) {

@@ -46,9 +46,8 @@ type Observer interface {
 	Configure(plan.Cluster)
 	Started(plan.Start)
 	Admit(plan.Admission)
-	Seal(coflow.ID, coflow.Seal)     // only after Admit
-	Retried(coflow.ID, []plan.Retry) // of a checkpoint
-	End(coflow.ID, coflow.State)     // also for a coflow that was never admitted
+	Seal(coflow.ID, coflow.Seal) // only after Admit
+	End(coflow.ID, coflow.State) // also for a coflow that was never admitted
 }
 
 // A Registry holds the replicated state.
@@ -196,9 +195,8 @@ func byID(a, b *record) int { return cmp.Compare(a.ID, b.ID) }
 
 type noObserver struct{}
 
-func (noObserver) Configure(plan.Cluster)          {}
-func (noObserver) Started(plan.Start)              {}
-func (noObserver) Admit(plan.Admission)            {}
-func (noObserver) Seal(coflow.ID, coflow.Seal)     {}
-func (noObserver) Retried(coflow.ID, []plan.Retry) {}
-func (noObserver) End(coflow.ID, coflow.State)     {}
+func (noObserver) Configure(plan.Cluster)      {}
+func (noObserver) Started(plan.Start)          {}
+func (noObserver) Admit(plan.Admission)        {}
+func (noObserver) Seal(coflow.ID, coflow.Seal) {}
+func (noObserver) End(coflow.ID, coflow.State) {}

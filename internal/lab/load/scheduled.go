@@ -258,9 +258,6 @@ func (s *Scheduled) Receive(ctx context.Context, stream Stream, to io.Writer) er
 		return err
 	}
 	defer r.Close()
-	if app, ok := to.(*checker); ok && stream.Key.IsRetry() { // Until now it has had nothing to read from.
-		app.beginReading()
-	}
 	_, err = io.Copy(to, r)
 	return err
 }

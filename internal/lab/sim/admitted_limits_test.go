@@ -36,7 +36,7 @@ func TestHarshSeedsOfFairness(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.Workload.ScaleDown(250)
-			playSeed(t, c, seed)
+			play(t, c)
 		})
 	}
 }

@@ -85,7 +85,7 @@ func (m *machine) readByModel(s *sink) {
 func (m *machine) planNextRead(s *sink) {
 	if s.model.quitsAt > 0 && s.taken >= s.model.quitsAt {
 		s.resting = true
-		s.noteReading(false)
+		m.app.Reading(s.key, false)
 		m.quit(s)
 		return
 	}
@@ -96,7 +96,7 @@ func (m *machine) planNextRead(s *sink) {
 	rest, s.nextRead = s.model.pace(m.now, s.taken)
 	if rest > 0 {
 		s.resting = true
-		s.noteReading(false)
+		m.app.Reading(s.key, false)
 		m.after(rest, func() { m.wakeReader(s) })
 	}
 }
@@ -119,7 +119,7 @@ func (m *machine) wakeReader(s *sink) {
 		return
 	}
 	s.resting = false
-	s.noteReading(true)
+	m.app.Reading(s.key, true)
 	m.readByModel(s)
 	m.later(func() { m.catchUp(s) })
 }

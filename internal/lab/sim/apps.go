@@ -61,9 +61,6 @@ func (s *source) Met() { s.met = true }
 
 // A sink is a receiving task.
 type sink struct {
-	machine   *machine
-	awaitsLog bool // It is a retry whose task has yet to be given its reader.
-
 	key     coflow.FlowKey
 	in      *host.Inbound // nil while there is no agent
 	index   int
@@ -267,10 +264,10 @@ func (m *machine) Offered(in *host.Inbound) {
 		}
 		return
 	}
-	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key), machine: m, awaitsLog: in.Key.IsRetry()}
+	s := &sink{key: in.Key, in: in, index: len(m.sinks), fate: m.drawFate(in.Key)}
 	m.sinks = append(m.sinks, s)
 	in.Owner = s
-	s.noteReading(true)
+	m.app.Reading(s.key, true)
 	s.model = m.appModels[s.key]
 	if s.model != nil {
 		m.planNextRead(s)
@@ -298,26 +295,6 @@ func (m *machine) attach(s *sink) {
 	}
 	s.in = in
 	in.Owner = s
-	if !s.awaitsLog {
-		m.core.Receiver.BeginRetry(m.local, in)
-	} else if !in.IsHeld() {
-		s.Begun()
-	}
-}
-
-// Begun implements host.RetryListener.
-func (s *sink) Begun() {
-	if s.awaitsLog {
-		s.awaitsLog = false
-		s.noteReading(true)
-		s.noteReading(!s.resting)
-	}
-}
-
-func (s *sink) noteReading(reads bool) {
-	if !s.awaitsLog {
-		s.machine.app.Reading(s.key, reads)
-	}
 }
 
 // rest makes a slow reader of a sink, for a while.
@@ -327,12 +304,12 @@ func (m *machine) rest(s *sink) {
 	}
 	s.resting = true
 	s.clogged = s.key.Flow%2 == 0
-	s.noteReading(false)
+	m.app.Reading(s.key, false)
 	m.after(time.Duration(m.dice.Int64N(int64(2*time.Second))), func() {
 		s.resting = false
 		s.clogged = false
 		if s.index >= 0 {
-			s.noteReading(true)
+			m.app.Reading(s.key, true)
 			m.take(s, true)
 			m.later(func() { m.hand(s, true) })
 		}

@@ -254,9 +254,6 @@ func (l *leader) proposeEndings() {
 	if starts := l.planner.Starts(); len(starts) > 0 {
 		l.propose(registry.Starts(starts), nil)
 	}
-	if retries := l.planner.Retries(); len(retries) > 0 {
-		l.propose(registry.Checkpoint(retries), nil)
-	}
 	if endings := l.planner.Endings(); len(endings) > 0 {
 		l.propose(registry.End(endings), nil)
 	}
@@ -285,9 +282,6 @@ func (l *leader) Seal(id coflow.ID, s coflow.Seal) {
 	l.planner.Seal(l.c.now, id, s)
 	l.c.after(time.Nanosecond, l.inquire) // Only a later lease can ask about it.
 }
-
-// Retried implements registry.Observer.
-func (l *leader) Retried(id coflow.ID, saved []plan.Retry) { l.planner.Retried(id, saved) }
 
 // End implements registry.Observer.
 func (l *leader) End(id coflow.ID, s coflow.State) {

@@ -4,7 +4,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -175,31 +174,9 @@ func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {
 			}
 			c.Transports = transports
 			c.Workload.ScaleDown(250)
-			playSeed(t, c, seed)
+			play(t, c)
 		})
 	}
-}
-
-// In these runs a retry waits for a leader.
-var seedsOfC160 = []uint64{1, 2, 1465, 1714, 2207, 2245, 3549, 5692, 800000, 800001, 803024, 804811, 2000010, 5100029}
-
-// playSeed plays a seed of C160 twice, so that its mark hides no other breach.
-func playSeed(t *testing.T, c Config, seed uint64) {
-	if !slices.Contains(seedsOfC160, seed) {
-		play(t, c)
-		return
-	}
-	t.Run("as promised", func(t *testing.T) {
-		bug := testenv.Bug{ID: "C160", Symptom: `promises broken: progress(, tenant_share)?\n`, Parallel: true}
-		if !testenv.ExpectedToFail(t, bug) {
-			play(t, c)
-		}
-	})
-	t.Run("once flows have begun", func(t *testing.T) {
-		t.Parallel()
-		c.fromAccept = true
-		play(t, c)
-	})
 }
 
 // The registration is held up for as long as the old leader lives, and the next one hears neither host of the flow.

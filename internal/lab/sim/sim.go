@@ -75,7 +75,6 @@ type Config struct {
 	jobRuns       int           // if not 0, it replaces maxRuns
 	wholeSegments bool          // windows count in units that are too large for probes
 	eager         bool          // every thread is woken for every window, however little there is to do
-	fromAccept    bool          // the audit takes no reader to wait before its task has been given it
 	portsOnly     bool          // the audit is told nothing of racks either, so it asks for all that the hosts' ports promise
 }
 
@@ -219,7 +218,7 @@ func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
 		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link, Racks: w.Workload.Racks,
-		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: !w.fromAccept, Start: warmUp,
+		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
 	}
 	if w.portsOnly {
 		run.Racks = workload.Racks{}

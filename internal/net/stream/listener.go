@@ -69,7 +69,6 @@ func (l *Listener) nextOffer() *offer {
 }
 
 // Accept waits for the next flow. It fails with wire.CoflowEnded once the coflow has ended and takes no more retries.
-// A retry that is held must not keep other flows from the task, so it is its Read that waits.
 func (l *Listener) Accept() (*Reader, error) {
 	o, err := l.awaitOffer()
 	if err != nil {

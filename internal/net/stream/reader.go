@@ -13,7 +13,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -30,7 +29,6 @@ type Reader struct {
 	reported coflow.Bytes  // how much had been read when the agent was last told
 	stride   coflow.Bytes  // how much more is read before the next report
 	met      bool          // an agent has told it of its writer, or given it bytes or the end
-	begun    bool          // an agent has sent OpBegun
 	whole    bool          // held is the flow's size
 	takenAt  time.Time     // when OpTaken was last sent, or else when the flow was opened
 
@@ -47,14 +45,9 @@ type Reader struct {
 }
 
 // Receive attaches to a flow, before or after its sender opens it. Reading io.EOF confirms the flow, unless explicit
-// leaves that to Confirm. The flow is aborted if ctx ends before it does. For a retry, Receive returns only once the
-// coflow waits for that, or has ended.
+// leaves that to Confirm. The flow is aborted if ctx ends before it does.
 func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reader, error) {
-	r, err := s.receive(ctx, &Reader{explicit: explicit}, flow, wire.Fresh)
-	if err == nil && flow.key(0).IsRetry() && !r.awaitBegun() && ctx.Err() != nil {
-		return nil, whyEnded(ctx)
-	}
-	return r, err
+	return s.receive(ctx, &Reader{explicit: explicit}, flow, wire.Fresh)
 }
 
 func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.Start) (*Reader, error) {
@@ -64,16 +57,6 @@ func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.St
 		return nil, err
 	}
 	return r, nil
-}
-
-// awaitBegun reports whether a retry has begun. An agent of an older protocol holds none back.
-func (r *Reader) awaitBegun() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for !r.begun && !r.over && (r.conn == nil || r.conn.Protocol >= compat.Committed) {
-		r.changed.Wait()
-	}
-	return r.begun
 }
 
 func (r *Reader) opening() wire.Local {
@@ -121,9 +104,6 @@ func (c confirmation) request() wire.Local {
 func (r *Reader) resend() {
 	r.stride = 0
 	r.asked = false
-	if r.begun && !r.confirmed && r.conn.Protocol >= compat.Committed {
-		r.send(wire.Local{Op: wire.OpBegun}, nil)
-	}
 }
 
 // report adds the reader's position to m.
@@ -144,10 +124,6 @@ func (r *Reader) handle(m *wire.Local, payload *bufchain.Chain) {
 		if r.waiting > 0 {
 			r.answer()
 		}
-		return
-	case m.Op == wire.OpBegun:
-		r.begun = true
-		r.changed.Broadcast()
 		return
 	case m.Op == wire.OpMet:
 		r.sender = m.Peer

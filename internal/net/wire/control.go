@@ -39,8 +39,6 @@ type Report struct {
 	HostReturned bool
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
-	// HeldRetries lists up to MaxHeldRetries whose readers wait here until the log has them. It is whole in every report.
-	HeldRetries []coflow.FlowKey
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
 	// It is whole in every report.
 	UnsavedAcks []coflow.FlowKey
@@ -243,10 +241,6 @@ type Lease struct {
 	Uplink []UplinkShare
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
-	// Retries are those of the last report's HeldRetries that the log has.
-	Retries []coflow.FlowKey
-	// FailedRetries are those of them that the leader has given up, and that must not begin.
-	FailedRetries []coflow.FlowKey
 	// Fenced are sealed coflows for which the host must take no more connections, although it may not know them. Every lease
 	// names them until the host has reported one of those.
 	Fenced []coflow.ID
@@ -273,9 +267,6 @@ type Lease struct {
 	// TicketLag is by how many seconds that has jumped ahead. Coflows' tickets last so much longer, but no standing ones.
 	TicketLag int64
 }
-
-// MaxHeldRetries bounds a report's HeldRetries.
-const MaxHeldRetries = 1 << 10
 
 // MaxUnsavedAcks bounds a report's UnsavedAcks.
 const MaxUnsavedAcks = 1 << 10

@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.Used, r.Delays, r.HeldRetries, r.UnsavedAcks = nil, nil, nil, nil
+	r.Used, r.Delays, r.UnsavedAcks = nil, nil, nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -47,7 +47,6 @@ func (r *Report) walk(f *fields) {
 	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, walkID)
-	list(f, 62, &r.HeldRetries, walkKey)
 	boolean(f, 63, &r.HadConnections)
 	boolean(f, 64, &r.CountsLagged)
 	integer(f, 80, &r.CountsTerm)
@@ -208,8 +207,6 @@ func (l *Lease) Set(from *Lease) {
 	l.SavedAcks = slices.Clone(from.SavedAcks)
 	l.Missing = slices.Clone(from.Missing)
 	l.Uplink = slices.Clone(from.Uplink)
-	l.Retries = slices.Clone(from.Retries)
-	l.FailedRetries = slices.Clone(from.FailedRetries)
 	l.Fenced = slices.Clone(from.Fenced)
 	l.Revived = slices.Clone(from.Revived)
 }
@@ -242,11 +239,9 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
-	list(f, 71, &l.Retries, walkKey)
 	boolean(f, 72, &l.CommitsRetries)
 	boolean(f, 73, &l.CountsLag)
 	list(f, 74, &l.Fenced, walkID)
-	list(f, 75, &l.FailedRetries, walkKey)
 	list(f, 76, &l.Revived, walkID)
 	boolean(f, 80, &l.CountsCurrent)
 	list(f, 81, &l.SavedAcks, walkKey)

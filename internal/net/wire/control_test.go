@@ -75,7 +75,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}}, SavedAcks: []coflow.FlowKey{},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Attempts: coflow.NamedAttempts{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
-			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Retries: []coflow.FlowKey{}, FailedRetries: []coflow.FlowKey{}, Revived: []coflow.ID{}, Fenced: []coflow.ID{},
+			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Revived: []coflow.ID{}, Fenced: []coflow.ID{},
 		},
 	}
 	for i, sent := range sparse {

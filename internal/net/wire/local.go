@@ -83,9 +83,6 @@ const (
 	// OpMissing says that the flow's other end has been missing for Bytes milliseconds, or with 0 that it is back. A
 	// client repeats it to a new agent, so that restarts do not make the flow wait longer.
 	OpMissing
-	// OpBegun tells the reader of a later attempt that its coflow waits for it, or has ended. The reader repeats it to
-	// a new agent. It needs compat.Committed.
-	OpBegun
 )
 
 // MaxStart is the furthest that a client may say a flow has come. No flow grows from there to an offset that a peer refuses.
@@ -199,7 +196,7 @@ func (m *Local) ReadFrame(from Source, payload *bufchain.Chain) error {
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errStrict(m.Protocol)
-	case m.Op < OpSend || m.Op > OpBegun:
+	case m.Op < OpSend || m.Op > OpMissing:
 		return fmt.Errorf("%w: unknown op %d", ErrMalformed, m.Op)
 	case !parseOffsets(h[44:], &m.Offset, &m.Limit, &m.Bytes):
 		return fmt.Errorf("%w: an offset is out of range", ErrMalformed)

@@ -91,9 +91,6 @@ const (
 	Congested                     // the path to the author from this message's recipient is congested
 	SeesUplinks                   // the author has no declared rack, and has lately seen queues that lie between hosts
 	Released                      // on a lane's Ask: the program has given the connection up, and Ready will be the flow's end
-
-	// Replaces, in the Open of a retry, says that no earlier attempt can be delivered. No sender has a use for Recall's bit.
-	Replaces = Recall
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

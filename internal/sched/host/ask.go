@@ -312,7 +312,6 @@ func (s *sendScheduler) sendState(now coflow.Time, out *Outbound, kind wire.Kind
 	m.Busiest = out.coflow.busiest()
 	if out.fin {
 		m.Flags = wire.Fin
-		out.mayArrive = out.mayArrive || max(out.furthest, out.offset) >= out.ready
 	} else if out.more {
 		m.Flags = wire.More
 	}
@@ -330,9 +329,6 @@ func (s *sendScheduler) sendState(now coflow.Time, out *Outbound, kind wire.Kind
 		m.Mark = out.count.Reached()
 		if out.hadReader || out.Reader != 0 || out.offset > 0 {
 			m.Flags |= wire.HadReader
-		}
-		if out.replacesAll() {
-			m.Flags |= wire.Replaces
 		}
 		out.phase = awaitingResume
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// C160 and C113. The first attempt goes from host 0 to host 1, and no leader lets a retry begin.
-func TestWhichRetriesNeedALeader(t *testing.T) {
+// The first attempt goes from host 0 to host 1, and no leader hears of the retry.
+func TestNoRetryNeedsALeader(t *testing.T) {
 	senderQuits := func(s *testNet, out *Outbound, _ *Inbound) { s.hosts[0].Sender.Abort(s.now, out, "its task died") }
 	readerQuits := func(s *testNet, _ *Outbound, in *Inbound) { s.hosts[1].Receiver.Abort(s.now, in, "its task died") }
 	delivered := func(s *testNet, _ *Outbound, in *Inbound) { s.hosts[1].Receiver.Confirm(s.now, in) }
@@ -20,27 +20,23 @@ func TestWhichRetriesNeedALeader(t *testing.T) {
 		end      func(*testNet, *Outbound, *Inbound)
 		from, to coflow.Host
 		attempt  uint32
-		moves    bool
 	}{
-		"a new sender":                    {coflow.GB, senderQuits, 2, 1, 1, true},
-		"a new reader":                    {coflow.GB, readerQuits, 0, 3, 1, true},
-		"a new reader after all was sent": {100, readerQuits, 0, 3, 1, true},
-		"a new reader after an abort":     {coflow.GB, senderQuits, 0, 3, 1, true},
-		"two new hosts":                   {coflow.GB, senderQuits, 2, 3, 1, false},
-		"an unknown attempt in between":   {coflow.GB, senderQuits, 0, 1, 2, false},
-		"the first is delivered":          {100, delivered, 0, 1, 1, false},
-		"the first runs":                  {coflow.GB, func(*testNet, *Outbound, *Inbound) {}, 0, 1, 1, false},
-		"the reader may be confirming":    {100, senderQuits, 0, 1, 1, false},
+		"a new sender":                    {coflow.GB, senderQuits, 2, 1, 1},
+		"a new reader":                    {coflow.GB, readerQuits, 0, 3, 1},
+		"a new reader after all was sent": {100, readerQuits, 0, 3, 1},
+		"a new reader after an abort":     {coflow.GB, senderQuits, 0, 3, 1},
+		"two new hosts":                   {coflow.GB, senderQuits, 2, 3, 1},
+		"an unknown attempt in between":   {coflow.GB, senderQuits, 0, 1, 2},
+		"the first is delivered":          {100, delivered, 0, 1, 1},
+		"the first runs":                  {coflow.GB, func(*testNet, *Outbound, *Inbound) {}, 0, 1, 1},
+		"the reader may be confirming":    {100, senderQuits, 0, 1, 1},
 		"the sender missed the delivery": {100, func(s *testNet, out *Outbound, in *Inbound) {
 			delivered(s, out, in)
 			senderQuits(s, out, in)
-		}, 0, 3, 1, false},
+		}, 0, 3, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestNet(t, 4)
-			for _, a := range s.hosts {
-				a.lease(func(l *wire.Lease) { l.CommitsRetries = true })
-			}
 			out := s.flow(first, 0, 1, c.size, 1000)
 			s.run(100 * time.Millisecond)
 			c.end(s, out, s.hosts[1].Receiver.Reading(0, first))
@@ -48,7 +44,7 @@ func TestWhichRetriesNeedALeader(t *testing.T) {
 			key := coflow.FlowKey{Coflow: first.Coflow, Attempt: c.attempt}
 			s.flow(key, c.from, c.to, 100, 1000)
 			s.run(900 * time.Millisecond)
-			if got := s.hosts[c.to].Receiver.Reading(c.from, key).offset; got > 0 != c.moves {
+			if got := s.hosts[c.to].Receiver.Reading(c.from, key).offset; got != 100 {
 				t.Errorf("the retry has had %d bytes", got)
 			}
 		})
@@ -79,31 +75,15 @@ func TestAFenceHoldsForACoflowThatTheHostHasNeverSeen(t *testing.T) {
 
 // RC3.
 func TestARetryThatWasGivenUpDoesNotRunOn(t *testing.T) {
-	for name, keepsDisk := range map[string]bool{"by its agent": true, "by the leader": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newTestNet(t, 1)
-			a := s.hosts[0]
-			a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB)
-			saved := a.Acks.TakeNew()
-			a.start()
-			if keepsDisk {
-				a.RestoreAcks(s.now, saved)
-			}
-			a.lease(func(l *wire.Lease) { l.CommitsRetries = true })
-			s.run(2 * readerTimeout)
-			in, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB)
-			if !keepsDisk {
-				a.Receiver.BeginRetry(s.now, in)
-				if !in.IsHeld() {
-					t.Fatal("the retry goes on before the leader has been asked")
-				}
-				a.lease(func(l *wire.Lease) { l.CommitsRetries, l.FailedRetries = true, []coflow.FlowKey{retry} })
-				err = a.ends[retry]
-			}
-			if !errors.Is(err, ErrPeerLost) {
-				t.Errorf("its reader got %v", err)
-			}
-		})
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	a.Receiver.Attach(s.now, ticket, retry, 0, coflow.MB)
+	saved := a.Acks.TakeNew()
+	a.start()
+	a.RestoreAcks(s.now, saved)
+	s.run(2 * readerTimeout)
+	if _, err := a.Receiver.Attach(s.now, ticket, retry, 10, coflow.MB); !errors.Is(err, ErrPeerLost) {
+		t.Errorf("its reader got %v", err)
 	}
 }
 
@@ -184,11 +164,10 @@ func TestARetryStaysGivenUpAfterAnotherRestart(t *testing.T) {
 }
 
 // VC3. Host 2 aborts attempt 0 before it has met a reader, and then sends attempt 1 to the same host.
-func TestAWriterAloneFreesNoRetry(t *testing.T) {
+func TestARetryMovesWhetherOrNotTheAbortedAttemptHadAReader(t *testing.T) {
 	for _, hasReader := range []bool{false, true} {
 		s := newTestNet(t, 3)
 		b := s.hosts[1]
-		b.lease(func(l *wire.Lease) { l.CommitsRetries = true })
 		out, _ := s.hosts[2].Sender.Open(s.now, ticket, first, 1, 0, "")
 		s.hosts[2].Sender.Abort(s.now, out, "its task died")
 		s.run(100 * time.Millisecond)
@@ -197,7 +176,7 @@ func TestAWriterAloneFreesNoRetry(t *testing.T) {
 		}
 		s.flow(retry, 2, 1, 100, 1000)
 		s.run(900 * time.Millisecond)
-		if got := b.Receiver.Reading(2, retry).offset; got > 0 != hasReader {
+		if got := b.Receiver.Reading(2, retry).offset; got != 100 {
 			t.Errorf("attempt 0 had a reader: %v, and the retry has had %d bytes", hasReader, got)
 		}
 	}

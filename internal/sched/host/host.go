@@ -148,7 +148,6 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	}
 	h.Sender = newSender(s, sides[coflow.Egress], h.net, lanes)
 	h.Receiver = newReceiver(s, sides[coflow.Ingress], h.net, lanes, &h.usage, &h.extremes)
-	h.Receiver.retries.resumeBy = now + readerTimeout
 	h.Kernel = &Kernel{book: lanes, egress: &h.Sender.sched, ingress: &h.Receiver.sched, terms: h.terms}
 	return h
 }
@@ -197,7 +196,6 @@ func (h *Host) report(now coflow.Time) {
 	if h.reporter.sharesAreDue(now) {
 		r.Delays = h.Receiver.pathDelays(now)
 	}
-	r.HeldRetries = h.Receiver.retries.take()
 	h.reporter.fill(now, r, h.net.jitter.Float64())
 	h.shell.Report(r)
 }

@@ -30,7 +30,6 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.Connections.hear(now, l, previous)
 	h.net.paths.Uplink.Hear(l)
 	h.applyNews(now, l)
-	h.Receiver.beginRetries(now, l)
 	h.Sender.settleDoubts(now, l, h.reporter.isAnsweredBy(l))
 	live := h.terms.Apply(now, l)
 	if live {

@@ -70,8 +70,9 @@ func (l *lifecycle) timedOut(now coflow.Time, f *flow) bool {
 	return !regained || now-at >= min(catchUpGap, l.config.PeerTimeout)
 }
 
-// closed takes an ended flow away from its gate and its coflow, and remembers how it ended. The facts count only for a failure.
-func (l *lifecycle) closed(now coflow.Time, f *flow, err error, facts outcome.Facts) {
+// closed takes an ended flow away from its gate and its coflow, and remembers how it ended.
+// A writer that has met no reader may be a second one, so its abort says nothing of the attempt itself.
+func (l *lifecycle) closed(now coflow.Time, f *flow, err error, isUnmetWriter bool) {
 	l.coflows.flows--
 	l.port.leave(now, f)
 	f.ended = true
@@ -79,9 +80,7 @@ func (l *lifecycle) closed(now coflow.Time, f *flow, err error, facts outcome.Fa
 	pc := f.portCoflow()
 	how := outcome.Flow{Peer: f.Peer, Writer: f.Writer, Size: f.offset, Err: err}
 	if err != nil && !errors.Is(err, ErrDuplicateFlow) { // A refused duplicate says nothing of the attempt itself.
-		how.Facts = facts
-		mayBeDuplicate := f.side == coflow.Egress && facts&outcome.HadReader == 0 && errors.Is(err, ErrAborted)
-		l.acks.noteRetry(now, f, wire.Failed, mayBeDuplicate)
+		l.acks.noteRetry(now, f, wire.Failed, isUnmetWriter && errors.Is(err, ErrAborted))
 	}
 	pc.outcomes.Add(f.Key, how)
 	pc.Open--

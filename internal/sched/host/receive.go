@@ -44,8 +44,6 @@ type Inbound struct {
 	phase    receivePhase
 	finished bool // every byte has arrived, so the flow waits only for Confirm
 	givenUp  bool // by its reader
-	isHeld   bool // see retry.go
-	replaces bool // its sender has said wire.Replaces
 
 	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
 	acked    coflow.Bytes // held, as the sender last heard it
@@ -78,10 +76,9 @@ func (in *Inbound) HadReader() bool { return in.orphanedFor > 0 }
 // A Receiver joins a host's inbound flows to their readers, and ends them. Its creditScheduler decides which of them
 // gets credit next.
 type Receiver struct {
-	flows   flows[*Inbound]
-	sched   creditScheduler
-	prober  prober
-	retries heldRetries
+	flows  flows[*Inbound]
+	sched  creditScheduler
+	prober prober
 
 	lifecycle
 	shell receiverShell
@@ -107,7 +104,6 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in := r.flows.byKey[key]
 	if in == nil {
 		if err := r.admit(now, c, key); err != nil {
-			c.ports[coflow.Ingress].outcomes.Learn(key, outcome.HadReader)
 			return nil, err
 		}
 		in = r.add(c, key)
@@ -128,7 +124,6 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.limit = limit
 	in.readTo = from
 	r.acks.noteRetry(now, &in.flow, wire.Begun, false)
-	r.holdIfRetry(now, in)
 	r.sched.join(&in.flow)
 	if in.linked() {
 		r.answerOpen(now, in, sameOffset)
@@ -199,7 +194,7 @@ func (r *Receiver) Taken(now coflow.Time, in *Inbound, held, limit coflow.Bytes)
 	in.limit = limit
 	// Acknowledgements ride on credit, unless none is coming and the sender may be waiting for one.
 	drained := in.ready <= in.offset && !in.fin && in.held-in.acked >= r.sched.gate.Frame(&in.gated)
-	if in.linked() && (drained || in.stalled && in.room() > in.offset) {
+	if in.linked() && (drained || in.stalled && in.limit > in.offset) {
 		in.stalled = false
 		r.sched.reply(now, in, wire.Ack)
 	}
@@ -391,7 +386,6 @@ func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) 
 			r.net.tell(now, peer, wire.Message{Key: m.Key, Kind: wire.Done, Offset: past.Size})
 			return
 		}
-		c.ports[coflow.Ingress].outcomes.Learn(m.Key, outcome.HadWriter)
 		err = r.admit(now, c, m.Key)
 	} else if in.linked() || in.opened() && in.Peer != peer || in.Writer.Differs(writer) {
 		err = ErrDuplicateFlow
@@ -414,12 +408,10 @@ func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	r.counts.exchange(&in.flow, m, in.Header, m.Flags&wire.HadReader == 0)
 	in.hear(now)
 	in.Writer = cmp.Or(in.Writer, writer)
-	in.replaces = m.Flags&wire.Replaces != 0
 	r.takeSenderState(now, in, m)
 	if in.hasReader() {
 		in.tellMet()
 		r.answerOpen(now, in, m.Offset == in.offset || in.lane != nil)
-		r.beginIfIndispensable(now, in)
 	} else {
 		in.Reader = m.Reader
 		in.offset = m.Offset
@@ -467,14 +459,10 @@ func (r *Receiver) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *
 		past := &c.ports[coflow.Ingress].outcomes
 		if _, known := past.Find(m.Key); !known {
 			c.hearTenant(m.Tenant)
-			past.Add(m.Key, outcome.Flow{Peer: peer, Facts: outcome.Undelivered, Err: err})
-		}
-		if !r.acks.wasDelivered(c, m.Key) {
-			past.Learn(m.Key, outcome.HadWriter)
+			past.Add(m.Key, outcome.Flow{Peer: peer, Err: err})
 		}
 	} else if !in.opened() || in.Peer == peer {
 		r.end(now, in, err)
-		in.portCoflow().outcomes.Learn(m.Key, outcome.HadWriter)
 	}
 }
 
@@ -500,14 +488,13 @@ func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
 		in.inquiredAt = now
 		r.net.tell(now, in.Peer, wire.Message{Key: in.Key, Kind: wire.Inquire})
 	}
-	r.beginIfIndispensable(now, in)
 	if in.late > 0 { // It may have grown too old.
 		r.sched.countCredit(now, in, in.live)
 	}
 	if in.usesLane() {
 		r.sched.reviewLane(now, in)
 	}
-	stalled := !in.hasReader() || in.room() <= in.offset && in.ready > in.offset
+	stalled := !in.hasReader() || in.limit <= in.offset && in.ready > in.offset
 	unacked := in.held-in.acked >= minAckBytes || in.held > in.acked && !in.backlogged()
 	if in.linked() && (stalled != in.stalled || unacked) {
 		in.stalled = stalled
@@ -574,7 +561,7 @@ func (r *Receiver) end(now coflow.Time, in *Inbound, err error) {
 	if !in.opened() {
 		r.opened(now, in.coflow)
 	}
-	r.closed(now, &in.flow, err, in.facts())
+	r.closed(now, &in.flow, err, false)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", in.Key, err)
 	}
@@ -609,6 +596,8 @@ func (r *Receiver) Readers(id coflow.ID) iter.Seq[*Inbound] {
 		}
 	}
 }
+
+var errWrittenOff = fmt.Errorf("%w: this attempt was given up while one of its ends was away; use a higher one", ErrPeerLost)
 
 // writeOffRetry refuses a retry from now on, unless it has a reader. It reports whether it has none.
 func (r *Receiver) writeOffRetry(now coflow.Time, c *hostCoflow, key coflow.FlowKey) bool {

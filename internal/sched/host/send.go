@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,7 +40,6 @@ type Outbound struct {
 	header      string      // for the receiver's shell
 	takenOver   bool        // the flow began with an earlier agent
 	hadReader   bool        // so its receiver must not wait long for one
-	mayArrive   bool        // its last byte and its end may have been sent, and its reader is not known to have given up
 	unreachable error       // why its receiver can never be reached, if that is known
 
 	acked    coflow.Bytes // the reader holds the bytes below this offset
@@ -109,7 +107,7 @@ func (s *Sender) Open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to c
 // TakeOver is like Open, for a flow that began with an earlier agent. That agent may have died just as the flow's Done
 // arrived. So if the coflow has just completed, the flow is still admitted, and its receiver says how it ended.
 func (s *Sender) TakeOver(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, from coflow.Bytes, header string) (*Outbound, error) {
-	return s.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true, mayArrive: true})
+	return s.open(now, t, key, to, &Outbound{header: header, acked: from, takenOver: true})
 }
 
 func (s *Sender) open(now coflow.Time, t coflow.Ticket, key coflow.FlowKey, to coflow.Host, out *Outbound) (*Outbound, error) {
@@ -245,11 +243,7 @@ func (s *Sender) hear(now coflow.Time, peer coflow.Host, m *wire.Message) {
 	s.takeReceiverState(now, out, m)
 	switch m.Kind {
 	case wire.AbortReceive:
-		err := abortError(m)
-		if out.phase == resumed && errors.Is(err, ErrAborted) {
-			out.mayArrive = false
-		}
-		s.end(now, out, err)
+		s.end(now, out, abortError(m))
 	case wire.Reopen:
 		s.unlink(now, out, now+minBackoff)
 	case wire.Done:
@@ -484,7 +478,7 @@ func (s *Sender) end(now coflow.Time, out *Outbound, err error) {
 	out.dropCredit()
 	s.sched.commit(out, 0, 0)
 	s.flows.remove(out)
-	s.closed(now, &out.flow, err, out.facts())
+	s.closed(now, &out.flow, err, !out.hadReader)
 	if err != nil {
 		err = fmt.Errorf("%v: %w", out.Key, err)
 	}

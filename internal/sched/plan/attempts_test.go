@@ -8,6 +8,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
+// sealOfTheRetry names attempt 1 of its only flow.
+var sealOfTheRetry = coflow.Seal{Flows: coflow.FirstFlows(1), Attempts: coflow.NamedAttempts{{Flow: 0, Number: 1}}}
+
 // sealOfAttempt names flows 0 and 1, and one attempt of flow 0.
 func sealOfAttempt(number uint32) coflow.Seal {
 	return coflow.Seal{Flows: coflow.FirstFlows(2), Attempts: coflow.NamedAttempts{{Flow: 0, Number: number}}}

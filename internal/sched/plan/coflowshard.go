@@ -45,7 +45,6 @@ type coflowShard struct {
 	unsaved    []*activeCoflow   // scratch
 	updates    [][]update        // by host shard
 	endings    []Ending
-	begun      []begunRetry                  // See Planner.Retries.
 	recentEnds [2]map[coflow.ID]coflow.State // two generations, the newer first
 	prefetched int                           // the sum of the reads in prefetch, so that the compiler keeps them
 }

@@ -78,8 +78,7 @@ type host struct {
 	rack       *rack // or nil
 	crossings  []wire.Crossing
 
-	hadConnections bool             // See wire.Report.
-	heldRetries    []coflow.FlowKey // as of the last report
+	hadConnections bool // See wire.Report.
 	fences         []fence
 
 	awaitedAcks awaitedAcks
@@ -172,9 +171,6 @@ func (u *update) apply() {
 	if u.ended.Ended() {
 		h.sealed = slices.DeleteFunc(h.sealed, func(s unsentSeal) bool { return s.coflow == id })
 		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended})
-		if len(h.heldRetries) > 0 {
-			u.urgency = atOnce
-		}
 	}
 	h.coflows += int32(u.coflowsDelta)
 }
@@ -247,12 +243,10 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
 
-		Retries:        l.Retries[:0],
 		CommitsRetries: true,
 		Fenced:         l.Fenced[:0],
 		SavedAcks:      p.savedAcks(h),
 	}
-	p.answerHeldRetries(l, h)
 	h.addFences(l)
 	if h.crowded {
 		l.Missing = p.missing

@@ -229,7 +229,7 @@ func (s *coflowShard) keepHouse(now coflow.Time) {
 			c.shard.endings = append(c.shard.endings, *c.ending)
 			continue
 		}
-		c.dropGoneRetries()
+		c.dropGoneRetries(now)
 		c.judge(now, false)
 		c.failIfAbandoned(now)
 		if c.takesMemory() {

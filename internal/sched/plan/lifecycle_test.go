@@ -8,7 +8,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -303,60 +302,6 @@ func TestAFlowThatIsDeliveredAgainCountsOnceTowardsTheLimit(t *testing.T) {
 	}
 }
 
-// askForRetry has host 1 report a held retry, and reports whether its next lease lets that begin.
-func (l *term) askForRetry() bool {
-	r := attempt(0, 1, wire.Begun, 1)
-	r.HeldRetries = []coflow.FlowKey{{Coflow: 1, Attempt: 1}}
-	l.report(1, r)
-	return len(l.leases[1].Retries) > 0
-}
-
-// C113.
-func TestARetryBeginsOnlyOnceEveryLaterLeaderWouldWaitForIt(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.report(1, ack(0, 1))
-	if l.askForRetry() {
-		t.Fatal("the retry begins before any checkpoint")
-	}
-	for _, proposed := range l.Retries() {
-		l.saved.Merge(proposed)
-	}
-	if l.askForRetry() {
-		t.Fatal("the retry begins before the log has applied its checkpoint")
-	}
-	l.Retried(1, l.saved.Retries)
-	if !l.askForRetry() {
-		t.Fatal("the retry is still held")
-	}
-	l = l.failOver()
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.beat(time.Minute, 0, 2)
-	l.want(coflow.Active, "")
-	if !l.askForRetry() {
-		t.Error("the next leader holds the retry")
-	}
-}
-
-// C113. The test's log never takes an ending, but some member may have it.
-func TestNoRetryBeginsWhileACompletionWaitsForTheLog(t *testing.T) {
-	for name, tunnels := range map[string]bool{"flows": false, "flows and tunnels": true} {
-		t.Run(name, func(t *testing.T) {
-			l := newTerm(t, Progress{})
-			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf([]coflow.FlowID{0}), Tunnels: tunnels})
-			l.report(1, ack(0, 1))
-			l.beat(time.Second, 0, 1, 2)
-			l.wantComplete(flowSize)
-			for range 4 {
-				if l.askForRetry() {
-					t.Fatal("the retry begins")
-				}
-				l.beat(time.Second, 0, 1, 2)
-				l.Retried(1, l.saved.Retries)
-			}
-		})
-	}
-}
-
 func TestACompletionThatIsProposedAgainHasTheLatestCount(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.SetOf([]coflow.FlowID{0})})
@@ -397,15 +342,18 @@ func TestACoflowMayRetryAllOfItsFlows(t *testing.T) {
 
 func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
 	for name, c := range map[string]struct {
-		failOver, returns bool
-		beating           []coflow.Host
-		want              coflow.State
+		failOver, returns, named bool
+		beating                  []coflow.Host
+		want                     coflow.State
 	}{
-		"its agent has lost its disk":        {beating: []coflow.Host{1}, want: coflow.Complete},
-		"also after a failover":              {failOver: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Complete},
-		"but not if the reader has returned": {returns: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Active},
-		"nor while its host is silent":       {beating: []coflow.Host{0, 2}, want: coflow.Active},
-		"or any host, after a failover":      {failOver: true, beating: []coflow.Host{0, 1}, want: coflow.Active},
+		"its agent has lost its disk":                   {beating: []coflow.Host{1}, want: coflow.Complete},
+		"also after a failover":                         {failOver: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Complete},
+		"but not if the reader has returned":            {returns: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Active},
+		"its host is silent":                            {returns: true, beating: []coflow.Host{0, 2}, want: coflow.Complete},
+		"another host is silent after a failover":       {failOver: true, beating: []coflow.Host{0, 1}, want: coflow.Complete},
+		"but a named one is awaited from a silent host": {named: true, beating: []coflow.Host{0, 2}, want: coflow.Active},
+		"also by a new leader":                          {named: true, failOver: true, beating: []coflow.Host{0, 1}, want: coflow.Active},
+		"and from a host that has lost it":              {named: true, beating: []coflow.Host{0, 1, 2}, want: coflow.Active},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
@@ -414,7 +362,11 @@ func TestARetryIsOverOnceNoHostHasItsReader(t *testing.T) {
 			if c.failOver {
 				l = l.failOver()
 			}
-			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+			seal := coflow.Seal{Flows: coflow.FirstFlows(1)}
+			if c.named {
+				seal = sealOfTheRetry
+			}
+			l.Seal(l.now, 1, seal)
 			l.restart(1, wire.Report{})
 			if c.returns {
 				l.report(1, waiting)
@@ -464,10 +416,7 @@ func TestAnAcknowledgementIsInTheNextCheckpoint(t *testing.T) {
 }
 
 func TestAFailedAttemptEndsNoWaitForALowerOne(t *testing.T) {
-	newTerm(t, Progress{}).failAHigherAttempt()
-}
-
-func (l *term) failAHigherAttempt() {
+	l := newTerm(t, Progress{})
 	for _, r := range []wire.Report{ack(0, 1), attempt(0, 1, wire.Begun, 1), attempt(0, 2, wire.Begun, 2), attempt(0, 2, wire.Failed, 2)} {
 		l.report(r.Acks[0].Receiver, r)
 	}
@@ -475,23 +424,25 @@ func (l *term) failAHigherAttempt() {
 	l.want(coflow.Active, "")
 }
 
-// VB1.
-func TestAFailedAttemptLetsNoLowerOneBeginUncommitted(t *testing.T) {
+// The leader hears only of attempt 2, which fails.
+func TestAFailedAttemptDoesNotStandForANamedLowerOne(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(2, attempt(0, 2, wire.Begun, 2))
 	l.report(2, attempt(0, 2, wire.Failed, 2))
 	l = l.failOver()
-	if l.askForRetry() {
-		t.Fatal("attempt 1 begins, and the log has only attempt 2")
-	}
-	l = l.failOver()
 	l.report(2, ack(0, 2))
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.Seal(l.now, 1, sealOfTheRetry)
 	l.beat(time.Minute, 0, 2)
 	l.want(coflow.Active, "")
-	if !l.askForRetry() {
-		t.Error("attempt 1 is still held")
-	}
+}
+
+func TestARecordFromBeforeProtocol13StandsForNoDelivery(t *testing.T) {
+	l := newTerm(t, Progress{Acked: coflow.FirstFlows(1), Retries: []Retry{{Begun: 1, Over: 1}}})
+	l.Seal(l.now, 1, sealOfTheRetry)
+	l.beat(time.Minute, 0, 1, 2)
+	l.want(coflow.Active, "")
+	l.report(1, attempt(0, 1, wire.Delivered, 1))
+	l.want(coflow.Complete, "")
 }
 
 // RC3.
@@ -502,17 +453,14 @@ func TestAFailureOnOneHostEndsARetryOnlyThere(t *testing.T) {
 	}
 	l = l.failOver()
 	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
-	l.beat(time.Minute, 0, 1)
+	l.report(2, attempt(0, 1, wire.Begun, 2))
+	l.beat(time.Minute, 0, 1, 2)
 	l.want(coflow.Active, "")
-	if l.askForRetry() || len(l.leases[1].FailedRetries) != 1 {
-		t.Errorf("a reader for which nothing waits gets the lease %+v", l.leases[1])
-	}
+	l.report(2, attempt(0, 1, wire.Failed, 2))
+	l.want(coflow.Complete, "")
 }
 
 func TestAnAbortedRetryWhoseReadersHostHasDiedHoldsUpNoCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VC1", Symptom: "the coflow is active"}) {
-		return
-	}
 	l := newTerm(t, Progress{})
 	abort := attempt(0, 1, wire.Failed, 2)
 	abort.Acks[0].Unproved = true
@@ -546,7 +494,7 @@ func TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff(t *testing.T) {
 	abort := attempt(0, 1, wire.Failed, 2)
 	abort.Acks[0].Unproved = true
 	l.report(0, abort)
-	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)})
+	l.Seal(l.now, 1, sealOfTheRetry)
 	l.beat(2*readerPatience, 0)
 	l.want(coflow.Active, "")
 }

@@ -98,7 +98,7 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 	switch {
 	case r.Full || r.Floor || r.Prompt || !h.synced || p.rules.IsCentral():
 		return true
-	case h.revision != p.revision || h.moreSeals || h.needsAckRate() || len(h.heldRetries) > 0:
+	case h.revision != p.revision || h.moreSeals || h.needsAckRate():
 		return true
 	case max(h.polledAt, p.polledAt) > h.freshAt:
 		return true

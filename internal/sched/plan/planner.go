@@ -69,7 +69,6 @@ type Planner struct {
 	checkpoints        uint64           // how many times a shard has been saved
 	savedUpTo          CheckpointNumber // See Saved.
 	hasOldEarlyReports bool
-	hasNewRetries      bool // See Retried.
 }
 
 // New returns a planner that knows nothing yet.
@@ -249,9 +248,6 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	}
 	if now >= p.nextUplinks {
 		p.countCrossings(now)
-	}
-	if p.hasNewRetries {
-		p.announceRetries(now)
 	}
 	p.pursueInquiries(now)
 	p.emitLeases(now, emit)

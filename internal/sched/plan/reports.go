@@ -64,7 +64,6 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 		h.behindSince = now
 	}
 	s.setMoreAcks(h, r.MoreAcks)
-	h.heldRetries = r.HeldRetries[:min(len(r.HeldRetries), wire.MaxHeldRetries)]
 	h.hadConnections = r.HadConnections
 	h.awaitedAcks = h.awaitedAcks.following(r)
 	s.planner.followFirstReport(now, h, r)

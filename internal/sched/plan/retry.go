@@ -9,13 +9,17 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// A Retry is what is known of later attempts at one flow. A reader that asks for a flow again has lost what an earlier
-// attempt delivered, so the coflow waits until that attempt has failed, or it or a higher one is delivered. Both numbers
-// only rise, so reports and checkpoints may come in any order, and more than once.
+// Any attempt at a flow will do, unless the seal names one. Hosts begin retries without asking, so the leader may hear of one late
+// or never, and promises to wait only for those that are named. To that end it remembers each flow's highest delivered
+// attempt, in memory and in checkpoints. It also waits for an unnamed retry that it has heard of, while that has a reader.
+// See journal/decisions/a-seal-names-its-attempts.md.
+
+// A Retry is what is known of later attempts at one flow. Both numbers only rise, so reports and checkpoints may come in any
+// order, and more than once.
 type Retry struct {
 	Flow coflow.FlowID
-	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over also
-	// ends all lower attempts, on all hosts.
+	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over has been
+	// delivered, which ends all lower attempts on all hosts. For records from before protocol 13, see restore.
 	Only  uint32
 	Host  coflow.Host
 	Begun uint32 // the highest attempt that a reader has asked for
@@ -72,12 +76,11 @@ type retries struct {
 	records int
 	running int // how many of them the coflow waits for
 	unsaved []Retry
-	readers map[retryKey]retryReader // of those that are running, as far as this leader has heard
 }
 
 type knownRetry struct {
 	Retry
-	committed uint32 // the higher of Begun and Over, as the log has them
+	incarnation uint64 // of the agent that has last told this leader that it has the reader, or 0
 }
 
 func (r *retries) all(yield func(Retry) bool) {
@@ -127,7 +130,6 @@ func recordOf(ack wire.Acked) Retry {
 
 // note takes what a host has said, and reports whether that was news.
 func (r *retries) note(heard Retry) bool {
-	r.locate(heard)
 	news := r.merge(heard)
 	if news {
 		r.unsaved = append(r.unsaved, heard)
@@ -155,9 +157,6 @@ func (r *retries) merge(heard Retry) (news bool) {
 	}
 	for _, before := range ofFlow[first:end] {
 		r.count(before.Retry, -1)
-		if before.key() != after.key() || !after.running() {
-			delete(r.readers, before.key())
-		}
 	}
 	r.count(after.Retry, +1)
 	if r.byFlow == nil {
@@ -197,125 +196,14 @@ func (r *retries) save() []Retry {
 	return news
 }
 
-// restore keeps an attempt that has begun in the older form as one on any host, until it is heard of.
+// restore takes a checkpoint's records. Before protocol 13 a flow had a single one, whose Over may stand for a failure. Such a
+// record is left out, and the agents repeat what it stood for.
 func (r *retries) restore(saved []Retry) {
 	for _, retry := range saved {
-		if retry.Only == 0 && retry.running() {
-			r.merge(Retry{Flow: retry.Flow, Only: retry.Begun, Host: coflow.AnyHost, Begun: retry.Begun})
-		}
-		if retry.Only != 0 {
+		if retry.Only != 0 || retry.Over > retry.Begun {
 			r.merge(retry)
-			r.locate(retry)
-		} else if retry.Over > 0 {
-			r.merge(Retry{Flow: retry.Flow, Over: retry.Over})
 		}
 	}
-	r.commit(saved)
-}
-
-// locate lets the record of an attempt on one host replace that on any host.
-func (r *retries) locate(heard Retry) {
-	if somewhere := r.find(retryKey{heard.Flow, heard.Only, coflow.AnyHost}); somewhere != nil && heard.Host != coflow.AnyHost {
-		r.merge(somewhere.givenUp())
-	}
-}
-
-func (r *retries) commit(saved []Retry) {
-	for _, retry := range saved {
-		if retry.Only == 0 && retry.Begun > 0 {
-			r.commitUpTo(retry)
-			retry.Begun = 0
-		}
-		if known := r.find(retry.key()); known != nil {
-			known.committed = max(known.committed, retry.Begun, retry.Over)
-		}
-	}
-}
-
-// commitUpTo takes a record of the older form, which stands for all attempts so far.
-func (r *retries) commitUpTo(saved Retry) {
-	ofFlow := r.byFlow[saved.Flow]
-	for i := range ofFlow {
-		if known := &ofFlow[i]; known.Only <= saved.Begun {
-			known.committed = max(known.committed, known.Only)
-		}
-	}
-}
-
-// isCommitted reports whether the log has all that a later leader must know of an attempt on some host.
-func (r *retries) isCommitted(key coflow.FlowKey, h coflow.Host) bool {
-	return slices.ContainsFunc([]retryKey{{flow: key.Flow}, {key.Flow, key.Attempt, h}}, func(of retryKey) bool {
-		known := r.find(of)
-		return known != nil && known.committed >= key.Attempt
-	})
-}
-
-func (r *retries) hasFailed(key coflow.FlowKey, h coflow.Host) bool {
-	known := r.find(retryKey{key.Flow, key.Attempt, h})
-	return known != nil && known.Over != 0
-}
-
-// A begunRetry waits for Planner.Retries.
-type begunRetry struct {
-	coflow coflow.ID
-	Retry
-}
-
-// Each checkpoint copies its coflow's list of retries. So beyond manyRetries, further ones wait for the coflow's turn.
-const manyRetries = 1 << 14
-
-// Retries returns a checkpoint of the retries that readers have asked for since the last call. The leader should propose it
-// at once, since they wait for that. It may be lost, because Checkpoint has them too.
-func (p *Planner) Retries() (news []Progress) {
-	for _, s := range p.coflowShards {
-		for _, begun := range s.begun {
-			if len(news) == 0 || news[len(news)-1].Coflow != begun.coflow {
-				news = append(news, Progress{Coflow: begun.coflow})
-			}
-			last := &news[len(news)-1]
-			last.Retries = mergeRetries(last.Retries, []Retry{begun.Retry})
-		}
-		s.begun = s.begun[:0]
-	}
-	return news
-}
-
-// Retried takes the retries of a checkpoint that the log has applied. Every later leader will wait for them, so they may begin.
-func (p *Planner) Retried(id coflow.ID, saved []Retry) {
-	if c := p.activeCoflow(id); c != nil {
-		c.retries.commit(saved)
-		p.hasNewRetries = true
-	}
-}
-
-// announceRetries schedules leases for the hosts that hold retries.
-func (p *Planner) announceRetries(now coflow.Time) {
-	p.hasNewRetries = false
-	for _, h := range p.sortedHosts {
-		if len(h.heldRetries) > 0 {
-			p.hostShardOf(h.id).scheduleLease(now, h, atOnce)
-		}
-	}
-}
-
-// answerHeldRetries puts into a lease which of its host's held retries may begin, and which never may. Once an ending is on its
-// way to the log, any later leader may commit that. So a retry then waits for the ending instead.
-func (p *Planner) answerHeldRetries(l *wire.Lease, h *host) {
-	for _, key := range h.heldRetries {
-		switch c := p.activeCoflow(key.Coflow); {
-		case c == nil || c.ending != nil:
-		case c.retries.hasFailed(key, h.id):
-			l.FailedRetries = append(l.FailedRetries, key)
-		case c.retries.isCommitted(key, h.id):
-			l.Retries = append(l.Retries, key)
-		}
-	}
-}
-
-// A retryReader is the agent that has last said that it has the reader of a running retry.
-type retryReader struct {
-	host        *host
-	incarnation uint64
 }
 
 const (
@@ -325,69 +213,50 @@ const (
 	repeatingAnAck = 2 * time.Microsecond
 )
 
-// noteReader follows note.
-func (r *retries) noteReader(heard Retry, h *host) {
-	if known := r.find(heard.key()); h != nil && known != nil && known.running() && heard.Begun == known.Begun {
-		if r.readers == nil {
-			r.readers = map[retryKey]retryReader{}
-		}
-		r.readers[heard.key()] = retryReader{h, h.incarnation}
-	}
-}
-
 // noteRetry takes an acknowledgement of a later attempt.
 func (c *activeCoflow) noteRetry(now coflow.Time, ack wire.Acked) {
-	p := c.shard.planner
-	heard := recordOf(ack)
 	if ack.Stage == wire.Failed && ack.Unproved { // Its writer may be a duplicate, which only the reader's host knows.
 		return
 	}
+	heard := recordOf(ack)
 	if c.retries.note(heard) {
 		c.activeAt = now
 		c.unsaved = true
 		if ack.Stage == wire.Delivered { // A seal may name it, and only its two hosts know of it so far.
 			c.saveUrgently()
 		}
-		if ack.Stage == wire.Begun && len(c.shard.begun) < wire.MaxHeldRetries && c.retries.records <= manyRetries {
-			c.shard.begun = append(c.shard.begun, begunRetry{ack.Coflow, heard})
-		}
 	}
-	c.retries.noteReader(heard, p.hosts[ack.Receiver])
+	if known, h := c.retries.find(heard.key()), c.shard.planner.hosts[ack.Receiver]; known != nil && h != nil && ack.Stage == wire.Begun {
+		known.incarnation = h.incarnation
+	}
 }
 
-// hasLostItsHost reports whether the host of a retry's reader has been removed.
-func (c *activeCoflow) hasLostItsHost(retry Retry) bool {
-	return retry.Host != coflow.AnyHost && c.shard.planner.hosts[retry.Host] == nil
-}
-
-// dropGoneRetries stops waiting for the retries whose readers no agent has. An agent says so itself, unless it has lost its
-// disk. Each tells each leader of the readers that it has, so one that has long reported without that has none.
-func (c *activeCoflow) dropGoneRetries() {
+// dropGoneRetries stops waiting for the retries whose readers are gone or out of reach. That ends no wait for a named attempt.
+func (c *activeCoflow) dropGoneRetries(now coflow.Time) {
 	if c.retries.running == 0 {
 		return
 	}
-	patience := readerPatience + time.Duration(c.acked)*repeatingAnAck
-	mayYetTell := func(h *host) bool { return !h.inContact || !h.synced || h.freshAt <= h.sessionAt+patience }
 	var gone []Retry
-	for key, reader := range c.retries.readers {
-		if reader.host.incarnation != reader.incarnation && !mayYetTell(reader.host) {
-			gone = append(gone, c.retries.find(key).Retry)
-		}
-	}
-	if len(c.retries.readers) < c.retries.running && !slices.ContainsFunc(c.shard.planner.sortedHosts, mayYetTell) {
-		for retry := range c.retries.all { // Only a checkpoint has these, and it need not say where their readers were.
-			if _, known := c.retries.readers[retry.key()]; !known && retry.running() {
-				gone = append(gone, retry)
+	for _, ofFlow := range c.retries.byFlow {
+		for _, known := range ofFlow {
+			if known.running() && c.hasLostReader(now, known) {
+				gone = append(gone, known.Retry)
 			}
-		}
-	}
-	for retry := range c.retries.all {
-		if retry.running() && c.hasLostItsHost(retry) {
-			gone = append(gone, retry)
 		}
 	}
 	for _, retry := range gone {
 		c.retries.note(retry.givenUp())
 		c.unsaved = true
 	}
+}
+
+// hasLostReader reports whether a retry's host has been removed, has fallen silent, or has forgotten the reader with its disk.
+// Each agent tells each leader of the readers that it has, so one that has long reported without that has none.
+func (c *activeCoflow) hasLostReader(now coflow.Time, retry knownRetry) bool {
+	h := c.shard.planner.hosts[retry.Host]
+	if h == nil || now-h.heardAt > readerPatience {
+		return true
+	}
+	patience := readerPatience + time.Duration(c.acked)*repeatingAnAck
+	return retry.incarnation != h.incarnation && h.inContact && h.synced && h.freshAt > h.sessionAt+patience
 }

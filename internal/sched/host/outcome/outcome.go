@@ -20,24 +20,10 @@ const (
 type Flow struct {
 	Peer    coflow.Host
 	AnyPeer bool // The sender is not known, since the flow ended under an earlier agent.
-	Facts   Facts
 	Writer  coflow.Writer
 	Size    coflow.Bytes
 	Err     error
 }
-
-// Facts are what a port knows of a flow that has failed.
-type Facts uint8
-
-// The facts.
-const (
-	Undelivered Facts = 1 << iota // No reader can have confirmed what passed this port.
-	HadWriter
-	HadReader
-
-	// Spent says that the attempt cannot be delivered. One end alone may have been a duplicate.
-	Spent = Undelivered | HadWriter | HadReader
-)
 
 // DeliveredBy reports whether that sender has delivered the flow whole.
 func (f Flow) DeliveredBy(peer coflow.Host, writer coflow.Writer) bool {
@@ -61,16 +47,6 @@ func (c *Cache) Add(key coflow.FlowKey, how Flow) {
 	c.newer.size += entrySize
 	if how.Err != nil {
 		c.newer.size += len(how.Err.Error())
-	}
-}
-
-// Learn adds to the facts of a flow that is remembered.
-func (c *Cache) Learn(key coflow.FlowKey, facts Facts) {
-	for _, g := range []generation{c.newer, c.older} {
-		if how, known := g.byKey[key]; known {
-			how.Facts |= facts
-			g.byKey[key] = how
-		}
 	}
 }
 
