@@ -298,6 +298,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if !ticket.Coflow.Standing() && !t.Reserved && core.IsOvercrowded(ticket) { // The others' programs would get a reset.
 		return nil, obstruction{c.service.node.Self.Name, errOvercrowded}
 	}
+	c.bill()
 	// A claim's bytes must not wait behind those of a lower queue, so it takes those along.
 	if old := c.current(); old != nil && old.isUnclaimed() {
 		old.abort(nil)
@@ -458,6 +459,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 		return false
 	}
 	s := cl.conn.service
+	cl.conn.bill()
 	cl.answer(ErrBroken)
 	cl.failure = cmp.Or(cl.failure, cl.doubted)
 	close(cl.over)

@@ -82,6 +82,7 @@ func (r *receiver) mark(st clamp.State) {
 // UpdateCounts implements agent.InPlace. See journal/bugs/counts/two-reboots-lost-the-last-bytes-in-place.md.
 func (s *Service) UpdateCounts() {
 	for _, c := range s.byNumber {
+		c.bill()
 		st := c.State()
 		for _, cl := range c.claims {
 			if cl.sender != nil {

@@ -32,6 +32,7 @@ var (
 	errUnreported   = errors.New("the kernel could not hold them, and they were too many to note each one's cause")
 	errOtherLayout  = errors.New("another release held them, and its programs have been replaced")
 	errHiddenPins   = errors.New("an earlier agent's programs held them, and their pins are hidden, as by a second mount of the BPF file system")
+	errHalfListed   = errors.New("it leads through a Service, of whose port and targetPort only one is in in_place.unclaimed_ports: list both")
 	errNoPeerSocket = errors.New("its server's host has no such socket, as when its addresses are translated on the way")
 )
 
@@ -130,13 +131,32 @@ func (s *Service) watchMisses(ctx context.Context) {
 }
 
 func (s *Service) attendTo(misses []clamp.Miss) {
-	for batch := range slices.Chunk(s.locator.sift(misses), 64) {
+	for batch := range slices.Chunk(s.locator.sift(s.findHalfListed(misses)), 64) {
 		s.agent.WithLock(func() {
 			for _, m := range batch {
 				s.interceptLate(m)
 			}
 		})
 	}
+}
+
+// findHalfListed names the cause of the misses whose port is listed only before this host's translation, or only after it.
+// It leaves out those whose port is listed on neither side.
+func (s *Service) findHalfListed(misses []clamp.Miss) (listed []clamp.Miss) {
+	ports := s.node.InPlace.UnclaimedPorts
+	for _, m := range misses {
+		if errors.Is(m.Cause, clamp.UnknownHost) {
+			before, after := ports.Contains(m.Peer.Port()), ports.Contains(s.kernel.TargetPort(m.Tuple))
+			if !before && !after {
+				continue
+			}
+			if before != after {
+				m.Cause = errHalfListed
+			}
+		}
+		listed = append(listed, m)
+	}
+	return listed
 }
 
 // interceptLate counts a connection that has begun unscheduled, and schedules the rest of it if it can.

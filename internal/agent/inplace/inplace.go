@@ -391,6 +391,7 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 }
 
 func (s *Service) forget(c *connection) {
+	c.bill()
 	if s.byTuple[c.Tuple] == c {
 		delete(s.byTuple, c.Tuple)
 	}

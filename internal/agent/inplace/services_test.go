@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
@@ -89,4 +90,35 @@ func TestEachConnectionToAServiceIsFoundOnItsOwnBackend(t *testing.T) {
 	b.expectFailure(cf, "")
 	b.expectNothingLeft()
 	b.expectNoPodEscaped()
+}
+
+func TestAServiceWithOnePortListedIsAnEscape(t *testing.T) {
+	const unlisted = 9090
+	for name, c := range map[string]struct{ port, targetPort uint16 }{"its port": {serverPort, unlisted}, "its targetPort": {unlisted, serverPort}} {
+		t.Run(name, func(t *testing.T) {
+			testenv.Long(t)
+			b := newPodbed(t, false, intercepting(2))
+			near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+			b.check(far.On(func() error {
+				server, err := net.Listen("tcp", fmt.Sprint(":", unlisted))
+				b.Cleanup(func() { server.Close() })
+				return err
+			}))
+			dial := func(service string, port, targetPort uint16) {
+				b.translate(0, "prerouting", fmt.Sprintf("ip daddr %s tcp dport %d dnat ip to %v:%d", service, port, far.address, targetPort))
+				b.check(near.On(func() error {
+					conn, err := net.Dial("tcp", fmt.Sprint(service, ":", port))
+					b.Cleanup(func() { conn.Close() })
+					return err
+				}))
+			}
+			dial("172.17.0.1", unlisted+1, unlisted)
+			dial("172.17.0.2", serverPort, serverPort)
+			dial("172.17.0.3", c.port, c.targetPort)
+			b.eventually("the agent names the Service", func() bool { return strings.Contains(b.log(0), "172.17.0.3") })
+			if n := b.metric(0, "in_place_escapes_total"); n != "1" || !strings.Contains(b.log(0), "list both") {
+				t.Errorf("%s connections have escaped, want only the last, with its remedy:\n%s", n, b.log(0))
+			}
+		})
+	}
 }

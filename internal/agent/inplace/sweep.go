@@ -94,6 +94,7 @@ func (c *connection) visit() {
 	st := c.State()
 	hasMoved := st != c.schedule.seen
 	c.schedule.seen = st
+	c.bill()
 	c.check()
 	c.reconcile()
 	if c.isForgotten() {

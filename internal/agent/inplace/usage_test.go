@@ -25,31 +25,55 @@ func TestUsageSurvivesAKilledAgent(t *testing.T) {
 }
 
 func TestUsageHasWhatMovedWhileAnAgentWasDown(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U12", Symptom: "the ledger has", Parallel: true}) {
-		return
+	testenv.Long(t)
+	for name, down := range map[string][]int{"the client's": {0}, "the server's": {1}, "both": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			var restarts []func()
+			for _, host := range down {
+				restarts = append(restarts, b.inject(fault.KillAgent, host))
+			}
+			p := b.connect(0, 1)
+			b.transfer(p.client, p.server, 100*coflow.KB)
+			b.transfer(p.server, p.client, 50*coflow.KB)
+			p.close()
+			for _, restart := range restarts {
+				restart()
+			}
+			b.check(b.AwaitLeases(b.ctx))
+			b.expectUsage(150*coflow.KB, time.Minute)
+		})
 	}
-	b := newTestbed(t, intercepting(2))
-	restart := b.inject(fault.KillAgent, 1)
-	p := b.connect(0, 1)
-	b.transfer(p.client, p.server, 100*coflow.KB)
-	p.close()
-	restart()
-	b.check(b.AwaitLeases(b.ctx))
-	b.expectUsage(100*coflow.KB, 6*time.Second)
 }
 
-// expectUsage allows for the few bytes that pass before a connection is taken up.
+func TestUsageHasEachByteOnceThroughClaimsAndRestarts(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(2))
+	p := b.connect(0, 1)
+	b.transfer(p.server, p.client, coflow.MB)
+	b.expectUsage(coflow.MB, time.Minute)
+	b.inject(fault.KillAgent, 0)()
+	b.check(b.AwaitLeases(b.ctx))
+	cf := b.register()
+	b.claim(p, cf)
+	b.transfer(p.server, p.client, coflow.MB)
+	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+	b.complete(cf)
+	b.transfer(p.client, p.server, coflow.MB)
+	p.close()
+	b.expectUsage(3*coflow.MB, time.Minute)
+}
+
 func (b *testbed) expectUsage(moved coflow.Bytes, patience time.Duration) {
 	var charged coflow.Bytes
-	least := moved * 9 / 10
-	for until := time.Now().Add(patience); charged < least && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+	for until := time.Now().Add(patience); charged < moved && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
 		charged = 0
 		for _, row := range answer.GetRows() {
 			charged += coflow.Bytes(row.Bytes)
 		}
 	}
-	if charged < least || charged > moved {
+	if charged != moved {
 		b.Errorf("%d bytes have moved, and the ledger has %d", moved, charged)
 	}
 }

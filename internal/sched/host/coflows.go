@@ -233,11 +233,7 @@ func (cs *Coflows) noteUsage(c *hostCoflow) {
 	if c.untold == 0 {
 		return
 	}
-	application := standingApplication
-	if c.id.Inferred() {
-		application = c.source.Application
-	}
-	cs.usage.AddUsed(c.ticket.Tenant, application, c.untold)
+	cs.usage.AddUsed(c.ticket.Tenant, standingApplication, c.untold)
 	c.untold = 0
 }
 

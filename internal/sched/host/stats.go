@@ -100,6 +100,9 @@ func (h *Host) Stats(now coflow.Time) Stats {
 	}
 }
 
+// Bill adds to the usage of connections that nobody has claimed. The shell counts those, since they also move while no agent runs.
+func (h *Host) Bill(s coflow.Source, n coflow.Bytes) { h.usage.AddUsed(s.Tenant, s.Application, n) }
+
 // Usage returns the book of unregistered traffic, with all bytes so far, for the shell to save and restore.
 func (h *Host) Usage() *usage.Book {
 	for _, c := range h.Coflows.all {

@@ -1,4 +1,4 @@
-# An agent's restart lost the usage of unclaimed traffic (U12, in part)
+# An agent's restart lost the usage of unclaimed traffic (U12)
 
 2027-01-09
 
@@ -13,7 +13,25 @@ A lease now names the host's last batch in the log, whichever agent counted it. 
 
 **Cost.** A host with such traffic appends and syncs four small records a second. A lease is about 10 bytes longer.
 
-**What is left.** A kill loses the last quarter of a second. Nobody counts what moves while the receiver's agent is down: the kernel would have to keep a sum for each user, since it forgets a connection that ends meanwhile. That was not built.
-A Service with one port listed still runs free.
+## What moved while an agent was down
 
-**Tests.** `TestUsageSurvivesAKilledAgent` in `agent/inplace`, and `TestUnregisteredBytesAreCountedOnceThroughRestartsOfTheirAgent` in `coordinator`. `TestUsageHasWhatMovedWhileAnAgentWasDown` is expected to fail.
+That left a hole. The receiving agent billed these bytes, so nobody billed what moved while it was down: 0 of 100 KB in the test.
+
+| option | verdict |
+| --- | --- |
+| A pinned sum for each user, which the programs add to | Not built. The server's kernel has no slot for a connection that no agent has taken up, and cannot know its owner. On the client's host it would add work to every packet, and a new map of the programs changes their layout, so an upgrade would let all connections go. |
+| Go on billing at the receiver, and have the sender bill the gaps | Not built. The sender cannot know what a killed receiver had billed. |
+| **The opener's host bills both directions, from its slot** | **Chosen.** The slot has TCP's own totals, the user and the cgroup. |
+
+The guess that "the kernel forgets a connection that ends meanwhile" was wrong: only an agent frees a slot. So all that a successor lacks is how much has been billed, and a pinned array that no program reads keeps that.
+The tests used to allow a tenth too little. They now demand the exact number, with either agent down, or both.
+
+**Limits.** A kill loses what was billed in the last quarter of a second. Unclaimed bytes that are under way while a program's claim begins or drains are billed to nobody. Neither can bill a byte twice.
+
+## A Service with one port listed
+
+It ran free, unseen. With only its `port` listed, the agent took it for a server outside the cluster. With only its `targetPort`, the kernel never looked at the SYN-ACK.
+Now the kernel reports a pod's connection whose server names its host and sees other addresses. The agent asks the host's connection tracking for the real port, and counts an escape that names the remedy.
+Scheduling it instead would need the server's agent to take a port that its operator has not listed.
+
+**Tests.** `TestUsageSurvivesAKilledAgent`, `TestUsageHasWhatMovedWhileAnAgentWasDown`, `TestUsageHasEachByteOnceThroughClaimsAndRestarts` and `TestAServiceWithOnePortListedIsAnEscape` in `agent/inplace`, and `TestUnregisteredBytesAreCountedOnceThroughRestartsOfTheirAgent` in `coordinator`.

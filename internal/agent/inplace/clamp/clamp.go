@@ -41,6 +41,7 @@ type Kernel struct {
 	loaded   *ebpf.Collection
 	mappings [][]byte
 	slots    []bpfSlot
+	billed   []billedEntry // by slot
 	agent    *bpfAgent
 	read     [lane.Stages]reading
 	known    []bool // These slots have a Conn.
@@ -119,11 +120,14 @@ func (k *Kernel) load() error {
 			return err
 		}
 	}
-	k.slots, err = share[bpfSlot](k, "slots")
+	k.slots, err = share[bpfSlot](k, k.loaded.Maps["slots"])
+	if err == nil {
+		err = k.openBilled()
+	}
 	if err != nil {
 		return err
 	}
-	agents, err := share[bpfAgent](k, "agents")
+	agents, err := share[bpfAgent](k, k.loaded.Maps["agents"])
 	if err != nil {
 		return err
 	}
@@ -141,11 +145,10 @@ func (k *Kernel) load() error {
 }
 
 // share maps an array into this process's memory.
-func share[T any](k *Kernel, name string) ([]T, error) {
-	array := k.loaded.Maps[name]
+func share[T any](k *Kernel, array *ebpf.Map) ([]T, error) {
 	memory, err := unix.Mmap(array.FD(), 0, int(array.MaxEntries()*array.ValueSize()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, fmt.Errorf("mapping %s: %w", name, err)
+		return nil, fmt.Errorf("mapping %v: %w", array, err)
 	}
 	k.mappings = append(k.mappings, memory)
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), array.MaxEntries()), nil

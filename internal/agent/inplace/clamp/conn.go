@@ -275,6 +275,7 @@ func (c *Conn) Cgroup() uint64 { return c.slot.Cgroup }
 // Intercept has an adopted connection pass for one that the kernel has Intercepted, also with the next agent.
 func (c *Conn) Intercept(user uint32) {
 	c.slot.User, c.slot.Cgroup = user, 0
+	c.TakeUnbilled() // Programs that have since been removed may have held it, and their agent billed it.
 	atomic.OrUint32(&c.slot.Events, uint32(Intercepted))
 }
 

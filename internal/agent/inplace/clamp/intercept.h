@@ -47,7 +47,10 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 {
 	struct agent *agent = find_agent();
 	bool is_reserved = bpf_map_lookup_elem(&reserved, &s->tuple);
-	if (!agent || !(is_reserved || has_port(agent->ports, s->tuple.peer_port) || has_port(agent->named_ports, s->tuple.peer_port)))
+	if (!agent)
+		return;
+	// Any port that a pod dials may be a Service's, and lead to a listed one.
+	if (!(is_reserved || agent->has_pods || has_port(agent->ports, s->tuple.peer_port) || has_port(agent->named_ports, s->tuple.peer_port)))
 		return;
 	struct bpf_sock *sk = find_socket(skb, &s->tuple, true);
 	if (!sk)

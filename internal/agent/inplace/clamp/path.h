@@ -121,7 +121,10 @@ static __always_inline void check_connected(struct sock *sk)
 		return;
 	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, 0);
 	struct miss miss = {.tuple = tuple_of(sk), .user = sk->sk_uid.val, .obstacle = UNKNOWN_HOST};
-	enum listing server = classify_server(agent, &miss.tuple, server_of(sk));
+	struct server *named = server_of(sk);
+	enum listing server = classify_server(agent, &miss.tuple, named);
+	if (named && !has_port(agent->ports, miss.tuple.peer_port) && named->check != check_of(agent, &miss.tuple))
+		server = LISTED_PORT_ELSEWHERE; // The agent looks up which port that has been translated to.
 	if (server == UNLISTED_SERVER || outgoing_interface(tp) == LOOPBACK || (tag && tag->number == REPORTED))
 		return;
 	if (server == LISTED_SERVER)

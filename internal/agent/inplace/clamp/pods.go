@@ -400,6 +400,15 @@ func (k *Kernel) hostThatSees(t, outer Tuple) (coflow.Host, error) {
 	return 0, ErrUnnamed
 }
 
+// TargetPort returns the port to which this host has translated that of a pod's server, or else that port itself. It may run
+// beside other calls.
+func (k *Kernel) TargetPort(t Tuple) uint16 {
+	if inner, outer := k.nat.find(t.Local, t.Peer); inner == t {
+		return outer.Peer.Port()
+	}
+	return t.Peer.Port()
+}
+
 // Untranslated takes a Server's Outer addresses, and returns those of the socket. It returns any others as they are. It may run
 // beside other calls.
 func (k *Kernel) Untranslated(t Tuple) Tuple {

@@ -53,7 +53,7 @@ func (b *Book) TakeShares() (gains []wire.Share) {
 	return gains
 }
 
-// AddUsed counts bytes that an application has received in a standing or an inferred coflow, which no leader counts.
+// AddUsed counts bytes that an application has moved in a standing or an inferred coflow, which no leader counts.
 func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes) {
 	isSame := func(u wire.Used) bool { return u.Tenant == tenant && u.Application == application }
 	if len(b.used) >= maxApplications && !slices.ContainsFunc(b.used, isSame) {
