@@ -65,7 +65,7 @@ func (r *recorder) recordInferred(c inferred.Coflow) {
 		for side, p := range part.Ports {
 			if p.Bytes > 0 {
 				firstAt := cf.RegisteredAt + part.BeganAt - c.BeganAt
-				record.Ports[side] = append(record.Ports[side], traffic.Port{Host: part.Host, Flows: p.Open, Bytes: p.Bytes, FirstAt: firstAt, Busy: p.Busy})
+				record.Ports[side] = append(record.Ports[side], traffic.Port{Host: part.Host, Flows: p.Open, Bytes: p.Bytes, Crossed: p.Crossed, FirstAt: firstAt, Busy: p.Busy})
 			}
 		}
 	}
@@ -129,6 +129,7 @@ func showPorts(ports []traffic.Port) (shown []*apiv1.ObservedPort) {
 	for _, p := range ports {
 		shown = append(shown, &apiv1.ObservedPort{
 			Host: uint32(p.Host), Bytes: int64(p.Bytes), Flows: p.Flows, OpenFlows: p.Open, FirstAt: int64(p.FirstAt), Busy: int64(p.Busy),
+			CrossedBytes: int64(p.Crossed),
 		})
 	}
 	return shown

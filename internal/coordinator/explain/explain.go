@@ -22,6 +22,8 @@ const (
 	maxCandidates = 8
 	maxAhead      = 5
 	maxPorts      = 32
+	// Coflows that have together had less of a port than this are not blamed for a wait, whatever their rank.
+	negligible = wire.Heartbeat / 100
 )
 
 // Evidence is what is known of one coflow.
@@ -231,14 +233,31 @@ func (q *analysis) findCompetitors(p *port) {
 		switch order := q.compare(q.rank(u, p.side), own); {
 		case order < 0:
 			p.ahead = append(p.ahead, u)
-			p.overtaken = p.overtaken || u.Tenant != q.Coflow.Tenant && q.compare(q.rank(u, p.side), deserved) > 0
 		case order == 0:
 			p.beside++
 		default:
 			p.behind++
 		}
 	}
+	p.ahead = withoutNegligible(p.ahead, p.side, p.view.Capacity)
+	p.overtaken = slices.ContainsFunc(p.ahead, func(u plan.HostCoflowView) bool {
+		return u.Tenant != q.Coflow.Tenant && q.compare(q.rank(u, p.side), deserved) > 0
+	})
 	slices.SortFunc(p.ahead, func(a, b plan.HostCoflowView) int { return q.compare(q.rank(a, p.side), q.rank(b, p.side)) })
+}
+
+// withoutNegligible leaves out the smallest coflows on a port, by what they have moved there or have waiting.
+func withoutNegligible(coflows []plan.HostCoflowView, side coflow.Side, capacity coflow.Rate) []plan.HostCoflowView {
+	size := func(u plan.HostCoflowView) coflow.Bytes { return u.Ports[side].Bytes + u.Ports[side].Buffered }
+	slices.SortFunc(coflows, func(a, b plan.HostCoflowView) int { return cmp.Compare(size(a), size(b)) })
+	var sum coflow.Bytes
+	for i, u := range coflows {
+		sum += size(u)
+		if capacity.Time(sum) >= negligible {
+			return coflows[i:]
+		}
+	}
+	return nil
 }
 
 // rank ranks a coflow as the gate does. It ignores the slice, whose grants come and go within a second.

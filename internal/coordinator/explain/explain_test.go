@@ -63,7 +63,7 @@ func (s *scene) moves(own, all coflow.Rate) {
 // meets puts a rival on the receiver's port, which they fill.
 func (s *scene) meets(id coflow.ID, tenant coflow.Tenant, queue uint8) *wire.PortCoflow {
 	s.moves(0.1, 1)
-	s.rivals = append(s.rivals, plan.HostCoflowView{Coflow: id, Tenant: tenant, Queue: queue, Ports: [2]wire.PortCoflow{coflow.Ingress: {Backlogged: 1}}})
+	s.rivals = append(s.rivals, plan.HostCoflowView{Coflow: id, Tenant: tenant, Queue: queue, Ports: [2]wire.PortCoflow{coflow.Ingress: {Backlogged: 1, Bytes: 100 * coflow.MB}}})
 	return &s.rivals[len(s.rivals)-1].Ports[coflow.Ingress]
 }
 
@@ -97,8 +97,15 @@ func TestWhatIsBlamed(t *testing.T) {
 		"behind another tenant":       {func(s *scene) { s.meets(9, 1, 7) }, "NETWORK", "Before it there: 1 coflow of other tenants."},
 		"as an administrator sees it": {func(s *scene) { s.meets(9, 1, 7); s.By.Admin = true }, "NETWORK", "job-9"},
 		"behind ones that have gone":  {func(s *scene) { s.moves(0.1, 1) }, "NETWORK", "have since finished"},
-		"under fair sharing":          {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
-		"over its allowance":          {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
+		"behind a tiny one":           {func(s *scene) { s.meets(11, 0, 0).Bytes = coflow.KB }, "NETWORK", "have since finished"},
+		"behind a tiny and a large":   {func(s *scene) { s.meets(11, 0, 0).Bytes = coflow.KB; s.meets(12, 0, 6) }, "NETWORK", "Before it there: coflow 12"},
+		"behind many small ones": {func(s *scene) {
+			for id := range coflow.ID(100) {
+				s.meets(11+id, 0, 0).Bytes = 100 * coflow.KB
+			}
+		}, "NETWORK", "behind 98 coflows"},
+		"under fair sharing": {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
+		"over its allowance": {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
 		"cut off from its receiver (OC8)": {func(s *scene) {
 			s.sender().Backlogged, s.sender().Buffered, s.receiver().Backlogged = 0, 1000, 0
 		}, "NETWORK", "does not hear that of their receiver"},

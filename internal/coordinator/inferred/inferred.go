@@ -180,6 +180,7 @@ func (p *Part) add(burst wire.Burst) {
 	for side, now := range burst.Ports {
 		sum := p.Ports[side]
 		now.Bytes += sum.Bytes - before[side].Bytes
+		now.Crossed += sum.Crossed - before[side].Crossed
 		now.Busy += sum.Busy - before[side].Busy
 		now.Open = max(now.Open, sum.Open)
 		p.Ports[side] = now

@@ -29,6 +29,7 @@ type Port struct {
 	Flows   uint32
 	Open    uint32 // the flows that were unfinished at the last report; if there are any, Bytes may be too low
 	Bytes   coflow.Bytes
+	Crossed coflow.Bytes  // the part of Bytes that has also passed the uplink of the host's rack
 	FirstAt coflow.Time   // when the leader first heard that there were bytes to move
 	Busy    time.Duration // as in wire.PortCoflow
 }
@@ -67,7 +68,7 @@ type openRecord struct {
 // A hostCoflow adds up the counters of a host's agents, which start again from 0 with each incarnation.
 type hostCoflow struct {
 	incarnation uint64
-	earlier     [2]coflow.Bytes
+	earlier     [2]Port
 	ports       [2]Port
 }
 
@@ -117,14 +118,15 @@ func (u *hostCoflow) add(now coflow.Time, r *wire.Report, reported *wire.HostCof
 	for side, port := range reported.Ports {
 		p := &u.ports[side]
 		if r.Incarnation != u.incarnation {
-			u.earlier[side] = p.Bytes
+			u.earlier[side] = *p
 		}
 		if p.FirstAt == 0 && (port.Bytes > 0 || port.Backlogged > 0) {
 			p.FirstAt = now
 		}
 		p.Host = r.Host
 		p.Open = port.Open
-		p.Bytes = max(p.Bytes, u.earlier[side]+port.Bytes)
+		p.Bytes = max(p.Bytes, u.earlier[side].Bytes+port.Bytes)
+		p.Crossed = max(p.Crossed, u.earlier[side].Crossed+port.Crossed)
 		p.Busy = max(p.Busy, port.Busy)
 		p.Flows = max(p.Flows, port.Open+port.Finished)
 	}

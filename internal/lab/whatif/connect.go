@@ -3,6 +3,7 @@ package whatif
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -10,16 +11,17 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
 
-// Agents report what each port has carried, and not who sent what to whom. Unless an uplink is full, the ports' totals
-// decide most of a coflow's time. This file makes up flows that have those totals.
+// Agents report what each port has carried and how much of that has left its rack, and not who sent what to whom. Those totals
+// decide most of a coflow's time. This file makes up flows that have them.
 
 // A port is what one coflow sent or received on one host, or a piece of that.
 type port struct {
-	host  coflow.Host
-	flows int
-	open  int // how many of the flows have not had their last bytes reported
-	bytes coflow.Bytes
-	after time.Duration // from the coflow's start until it had bytes to move
+	host     coflow.Host
+	flows    int
+	open     int // how many of the flows have not had their last bytes reported
+	bytes    coflow.Bytes
+	crossing float64       // the part of its bytes that has passed its rack's uplink
+	after    time.Duration // from the coflow's start until it had bytes to move
 }
 
 // connect makes up flows that give each sender and receiver its total, and returns them in order of their waves.
@@ -29,13 +31,15 @@ func connect(senders, receivers []port, racks workload.Racks) []workload.Flow {
 		return nil
 	}
 
-	// Only the bytes that must have crossed an uplink do so, or rack-local jobs would seem to be held up by one.
 	var flows []workload.Flow
-	receivers = slices.Clone(receivers)
 	if racks.Hosts > 0 {
+		receivers = slices.Clone(receivers)
 		flows = pairWithinRacks(senders, receivers, racks)
+		flows = append(flows, untangle(pair(senders, receivers), racks.Of)...)
+	} else {
+		flows = pair(senders, receivers)
 	}
-	flows = merge(untangle(append(flows, pair(senders, receivers)...)))
+	flows = merge(untangle(flows, alone))
 
 	opens := [2]map[coflow.Host]time.Duration{openings(senders), openings(receivers)}
 	for i := range flows {
@@ -65,19 +69,20 @@ func pair(senders, receivers []port) []workload.Flow {
 	return match(slices.Concat(turns...), demand)
 }
 
-// pairWithinRacks makes the flows that each rack can keep to itself, and takes their bytes from the ports.
+// pairWithinRacks makes the flows that each rack has kept to itself, and takes their bytes from the ports.
 func pairWithinRacks(senders, receivers []port, racks workload.Racks) (flows []workload.Flow) {
 	byRack := [2]map[int][]port{{}, {}}
 	byHost := [2]map[coflow.Host]*port{{}, {}}
 	for side, ports := range [2][]port{coflow.Egress: senders, coflow.Ingress: receivers} {
 		for i, p := range ports {
 			rack := racks.Of(p.host)
+			p.bytes -= coflow.Bytes(math.Round(float64(p.bytes) * min(p.crossing, 1)))
 			byRack[side][rack] = append(byRack[side][rack], p)
 			byHost[side][p.host] = &ports[i]
 		}
 	}
 	for _, rack := range slices.Sorted(maps.Keys(byRack[coflow.Egress])) {
-		flows = append(flows, merge(untangle(pair(byRack[coflow.Egress][rack], byRack[coflow.Ingress][rack])))...)
+		flows = append(flows, merge(untangle(pair(byRack[coflow.Egress][rack], byRack[coflow.Ingress][rack]), alone))...)
 	}
 	for _, f := range flows {
 		byHost[coflow.Egress][f.Src].bytes -= f.Bytes
@@ -154,21 +159,25 @@ func match(supply, demand []port) (flows []workload.Flow) {
 	return flows
 }
 
-// untangle replaces each flow from a host to itself, which a workload cannot have. Such a flow swaps receivers with a
-// flow between two other hosts, which leaves every port's total as it was.
-func untangle(flows []workload.Flow) []workload.Flow {
+// alone puts each host in a group of its own, since a workload cannot have a flow from a host to itself.
+func alone(h coflow.Host) int { return int(h) }
+
+// untangle replaces each flow that stays within a group of hosts. Such a flow swaps receivers with a flow between hosts of
+// other groups, which leaves every port's total as it was.
+func untangle(flows []workload.Flow, groupOf func(coflow.Host) int) []workload.Flow {
 	for i := range len(flows) {
-		self := flows[i].Src
-		for step := 1; flows[i].Dst == self && flows[i].Bytes > 0 && step < len(flows); step++ {
+		from, to := flows[i].Src, flows[i].Dst
+		own := groupOf(from)
+		for step := 1; groupOf(to) == own && flows[i].Bytes > 0 && step < len(flows); step++ {
 			j := (i + step) % len(flows)
 			other := flows[j]
 			n := min(flows[i].Bytes, other.Bytes)
-			if n == 0 || other.Src == self || other.Dst == self {
+			if n == 0 || groupOf(other.Src) == own || groupOf(other.Dst) == own {
 				continue
 			}
 			flows[i].Bytes -= n
 			flows[j].Bytes -= n
-			flows = append(flows, workload.Flow{Src: self, Dst: other.Dst, Bytes: n}, workload.Flow{Src: other.Src, Dst: self, Bytes: n})
+			flows = append(flows, workload.Flow{Src: from, Dst: other.Dst, Bytes: n}, workload.Flow{Src: other.Src, Dst: to, Bytes: n})
 		}
 	}
 	return flows

@@ -174,7 +174,7 @@ func (b *builder) ports(observed []*apiv1.ObservedPort, start int64, part float6
 			after = 0
 		}
 		bytes := coflow.Bytes(float64(p.Bytes) * part * b.Settings.Scale)
-		ports = append(ports, port{host: host, flows: int(p.Flows), open: int(p.OpenFlows), bytes: bytes, after: after})
+		ports = append(ports, port{host: host, flows: int(p.Flows), open: int(p.OpenFlows), bytes: bytes, crossing: float64(p.CrossedBytes) / float64(max(p.Bytes, 1)), after: after})
 	}
 	return ports
 }

@@ -48,7 +48,6 @@ func (b *builder) describeRacks(status *apiv1.GetStatusResponse) {
 	least, median, most := uplinks[0], uplinks[(len(uplinks)-1)/2], uplinks[len(uplinks)-1]
 	b.Workload.Hosts += idle
 	b.Workload.Racks = workload.Racks{Hosts: size, Uplink: coflow.Rate(median*b.Settings.Scale) * coflow.Mbps}
-	b.note("the record has only each port's totals, so an uplink carries only what must have crossed it. Gains are overstated if more did, and filled it")
 	if least != most {
 		b.note("uplinks have from %g to %g Mbps, and all are simulated with the median of %g", least, most, median)
 	}

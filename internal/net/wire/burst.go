@@ -59,4 +59,5 @@ func (u *PortCoflow) walk(f *fields) {
 	boolean(f, 8, &u.Waiting)
 	integer(f, 9, &u.Busy)
 	integer(f, 10, &u.Buffered)
+	integer(f, 11, &u.Crossed)
 }

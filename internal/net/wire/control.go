@@ -132,6 +132,7 @@ type HostCoflow struct {
 // A PortCoflow is one coflow's state on one port.
 type PortCoflow struct {
 	Bytes       coflow.Bytes // what has passed the port under this agent; watermarks make up the attained service
+	Crossed     coflow.Bytes // the part of Bytes that has also passed the uplink of the host's rack
 	Largest     coflow.Bytes // the most that one flow has carried
 	Buffered    coflow.Bytes // what waits at the senders of its open flows. A change of this field alone causes no report.
 	Open        uint32       // unfinished flows

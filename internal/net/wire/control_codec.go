@@ -107,7 +107,9 @@ func (u *HostCoflow) pack(r *row) int {
 	r[21] = uint64(u.Ports[coflow.Ingress].Busy)
 	r[22] = uint64(u.Ports[coflow.Egress].Buffered)
 	r[23] = uint64(u.Ports[coflow.Ingress].Buffered)
-	return 24
+	r[24] = uint64(u.Ports[coflow.Egress].Crossed)
+	r[25] = uint64(u.Ports[coflow.Ingress].Crossed)
+	return 26
 }
 
 func (u *HostCoflow) unpack(r *row) bool {
@@ -120,7 +122,8 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Ports[coflow.Egress].Busy, u.Ports[coflow.Ingress].Busy = time.Duration(r[20]), time.Duration(r[21])
 	u.Ports[coflow.Egress].Buffered = coflow.Bytes(r[22])
 	u.Ports[coflow.Ingress].Buffered = coflow.Bytes(r[23])
-	return max(r[18], r[20], r[21], r[22], r[23]) <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
+	u.Ports[coflow.Egress].Crossed, u.Ports[coflow.Ingress].Crossed = coflow.Bytes(r[24]), coflow.Bytes(r[25])
+	return max(r[18], r[20], r[21], r[22], r[23], r[24], r[25]) <= maxSigned && u.Ports[coflow.Egress].unpack((*portColumns)(r[2:])) && u.Ports[coflow.Ingress].unpack((*portColumns)(r[9:]))
 }
 
 // portColumns are one port's part of a row. They can never grow, since that would move the other port's columns. A new

@@ -344,9 +344,9 @@ func sealedFlows(cf client.Coflow) string {
 	case !cf.Sealed:
 		return "unsealed"
 	case cf.Tunnels && cf.Flows == 0:
-		return "tunnels"
+		return "connections"
 	case cf.Tunnels:
-		return fmt.Sprint(cf.Flows, " and tunnels")
+		return fmt.Sprint(cf.Flows, " and connections")
 	}
 	return fmt.Sprint(cf.Flows)
 }

@@ -141,6 +141,7 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	}
 	if f.crossesUplink() {
 		p.crossed += n
+		pc.Crossed += n
 	}
 	if b := f.coflow.burst; b != nil {
 		b.Passed(now, f.side, n)

@@ -3088,7 +3088,9 @@ type ObservedPort struct {
 	// Flows that were unfinished at its last report. An agent says no more once it hears that the coflow has ended.
 	OpenFlows uint32 `protobuf:"varint,5,opt,name=open_flows,json=openFlows,proto3" json:"open_flows,omitempty"`
 	// Of a receiver, in nanoseconds: for how long its programs were ready, and only the network held the coflow back.
-	Busy          int64 `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy int64 `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The part of bytes that has also passed the declared uplink of the host's rack.
+	CrossedBytes  int64 `protobuf:"varint,7,opt,name=crossed_bytes,json=crossedBytes,proto3" json:"crossed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3161,6 +3163,13 @@ func (x *ObservedPort) GetOpenFlows() uint32 {
 func (x *ObservedPort) GetBusy() int64 {
 	if x != nil {
 		return x.Busy
+	}
+	return 0
+}
+
+func (x *ObservedPort) GetCrossedBytes() int64 {
+	if x != nil {
+		return x.CrossedBytes
 	}
 	return 0
 }
@@ -3415,7 +3424,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\asenders\x18\x06 \x03(\v2\x1c.shufflefair.v1.ObservedPortR\asenders\x12:\n" +
 	"\treceivers\x18\a \x03(\v2\x1c.shufflefair.v1.ObservedPortR\treceivers\x12\x1a\n" +
 	"\binferred\x18\b \x01(\bR\binferred\x12\x1b\n" +
-	"\tsealed_at\x18\t \x01(\x03R\bsealedAt\"\x9c\x01\n" +
+	"\tsealed_at\x18\t \x01(\x03R\bsealedAt\"\xc1\x01\n" +
 	"\fObservedPort\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
@@ -3423,7 +3432,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\bfirst_at\x18\x04 \x01(\x03R\afirstAt\x12\x1d\n" +
 	"\n" +
 	"open_flows\x18\x05 \x01(\rR\topenFlows\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\x03R\x04busy*\x90\x01\n" +
+	"\x04busy\x18\x06 \x01(\x03R\x04busy\x12#\n" +
+	"\rcrossed_bytes\x18\a \x01(\x03R\fcrossedBytes*\x90\x01\n" +
 	"\vUplinkState\x12\x1c\n" +
 	"\x18UPLINK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12UPLINK_STATE_CLEAR\x10\x01\x12\x18\n" +

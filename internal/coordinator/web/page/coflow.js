@@ -3,7 +3,7 @@ import { $, atLeast, bar, bytes, duration, hostLink, html, lifetime, link, round
 const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
 
 export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement, mbps, deliveredBytes, ahead = [], ports = [] }) {
-  const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its tunnels` : `flows in its seal: ${whole(c.flows)}`;
+  const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its connections` : `flows in its seal: ${whole(c.flows)}`;
   const figures = [
     tile('State', word(c.state), `${duration(lifetime(c))} ${c.endedAt ? 'from start to end' : 'so far'}`),
     tile('Delivered', atLeast(c) + bytes(deliveredBytes ?? c.serviceBytes), c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : 'not sealed'),

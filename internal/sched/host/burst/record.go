@@ -16,6 +16,7 @@ type record struct {
 	wire.Burst                  // It has no bytes until the burst's first review.
 	firstAt, lastAt coflow.Time // of the bytes since the last review
 	busyBefore      time.Duration
+	crossedBefore   [2]coflow.Bytes
 }
 
 func (r *record) isOpen() bool { return r.MovedAt != 0 }
@@ -31,7 +32,10 @@ func (r *record) note(now coflow.Time) {
 func (t *Tracker) Record(now coflow.Time, capacity coflow.Bytes, ports [2]wire.PortCoflow) (ended wire.Burst, ok bool) {
 	r := &t.record
 	busy := ports[coflow.Ingress].Busy
-	defer func() { r.firstAt, r.lastAt, r.busyBefore = 0, 0, busy }()
+	defer func() {
+		r.firstAt, r.lastAt, r.busyBefore = 0, 0, busy
+		r.crossedBefore = [2]coflow.Bytes{ports[0].Crossed, ports[1].Crossed}
+	}()
 	if !t.waited && float64(max(t.passed[coflow.Egress], t.passed[coflow.Ingress])) < trickle*float64(capacity) {
 		ended, ok = r.Burst, r.isOpen()
 		ended.Over = true
@@ -48,6 +52,7 @@ func (t *Tracker) Record(now coflow.Time, capacity coflow.Bytes, ports [2]wire.P
 	for side, now := range ports {
 		p := &r.Ports[side]
 		p.Bytes += t.passed[side]
+		p.Crossed += now.Crossed - r.crossedBefore[side]
 		p.Open = max(p.Open, uint32(len(t.peers[side])))
 		p.Backlogged, p.Waiting, p.ThrottledTo = now.Backlogged, now.Waiting, now.ThrottledTo
 	}
