@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -35,6 +36,25 @@ func (c *Cluster) Client(tenant string, host int) *client.Client {
 	defer c.mu.Unlock()
 	c.clients = append(c.clients, made)
 	return made
+}
+
+// AdminOn returns an administrator's client that reaches the coordinators over a host's link in the cluster's Network.
+// The Cluster closes it.
+func (c *Cluster) AdminOn(ctx context.Context, host int) (*client.Client, error) {
+	made, err := client.New(client.Config{
+		Coordinators: c.Config.APIAddresses(), Token: c.Secrets.AdminToken, CA: c.Secrets.Authority.PEM(),
+		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.options.Network.Dial(ctx, host, address)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	c.clients = append(c.clients, made)
+	c.mu.Unlock()
+	_, err = made.List(ctx, client.Filter{Limit: 1}) // The first call opens its connections.
+	return made, err
 }
 
 // Leader waits until a member leads, and returns its number.

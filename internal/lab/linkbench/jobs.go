@@ -76,8 +76,9 @@ func (j *jobs) run(ctx context.Context, host int, transport load.Transport) erro
 	sources := rand.Perm(hosts - 1)[:1+rand.IntN(min(widestJob, hosts-1))]
 	registration, seal := client.Registration{}, client.FirstFlows(len(sources))
 	if transport != load.Streams {
-		registration.Entrances = []string{cluster.HostName(host)}
-		seal = client.Seal{Tunnels: true, Hosts: registration.Entrances}
+		registration = connectorsRegistration(host)
+		// The job is its own only receiver, and seals once it has checked every byte.
+		seal = client.Seal{Tunnels: true, Hosts: registration.Entrances, Received: true, AcceptBroken: true}
 	}
 	cf, err := one.onHost[host].Register(ctx, registration)
 	if err != nil {

@@ -68,8 +68,13 @@ func serverAddress(c *cluster.Cluster) netip.AddrPort {
 	return netip.AddrPortFrom(netip.MustParseAddrPort(c.Config.Hosts[0].Address).Addr(), serverPort)
 }
 
+// connectorsRegistration lets any host open connections with no leader.
+func connectorsRegistration(driver int) client.Registration {
+	return client.Registration{Entrances: []string{cluster.HostName(driver)}, AnyEntrance: true}
+}
+
 func newTicket(ctx context.Context, c *cluster.Cluster, tenant string) (string, error) {
-	cf, err := c.Client(tenant, 1).Register(ctx, client.Registration{Entrances: []string{cluster.HostName(1)}})
+	cf, err := c.Client(tenant, 1).Register(ctx, connectorsRegistration(1))
 	return cf.Ticket, err
 }
 

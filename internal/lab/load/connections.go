@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -113,21 +112,12 @@ func (c *Connections) routeFor(index int) Route {
 	return connectionRoute{c, transport}
 }
 
-// tunnelsSeal seals a coflow of connections, which names the hosts that opened them and not the flows.
-func (s *Scheduled) tunnelsSeal(c *workload.Coflow) client.Seal {
-	seal := client.Seal{Tunnels: true}
-	for _, h := range c.Senders() {
-		seal.Hosts = append(seal.Hosts, s.Names[h])
-	}
-	return seal
-}
-
 type connectionRoute struct {
 	*Connections
 	transport Transport
 }
 
-// Send returns once the agent knows of the connection, after which a seal no longer turns it away.
+// Send returns once the agent knows of the connection.
 func (r connectionRoute) Send(ctx context.Context, s Stream) (Sender, error) {
 	api, err := r.TunnelAPI()
 	if err != nil {

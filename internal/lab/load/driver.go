@@ -160,6 +160,10 @@ type run struct {
 	spec      *workload.Coflow
 	admission Admission
 	over      context.Context // ends once the job knows how the coflow has ended
+
+	// A task sets these for its flow before it lets the job seal.
+	whole   []bool // The tunnel's reader has all its bytes.
+	retried []bool // The job needs a later attempt than the first, even if that arrives.
 }
 
 func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error {
@@ -179,12 +183,10 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 	j.admitted = clock.Now()
 	over, end := context.WithCancel(ctx)
 	defer end()
-	r := &run{d, j, c, admission, over}
+	r := &run{d, j, c, admission, over, make([]bool, len(c.Flows)), make([]bool, len(c.Flows))}
 	task := r.runTask
-	seal := client.FirstFlows(len(c.Flows))
 	if tunnels {
 		task = r.runTunnel
-		seal = d.scheduled.tunnelsSeal(c)
 	}
 	var opening sync.WaitGroup
 	for id, f := range c.Flows {
@@ -202,6 +204,11 @@ func (d *Driver) runOnce(ctx context.Context, j *job, c *workload.Coflow) error 
 		})
 	}
 	opening.Wait()
+	seal := streamsSeal(c, func(flow int) bool { return r.retried[flow] })
+	if tunnels { // This job makes up for no broken connection, except by running again.
+		seal = d.scheduled.connectionsSeal(c)
+		seal.Received = !slices.Contains(r.whole, false)
+	}
 	return d.scheduled.sealAndWait(ctx, c, admission, seal)
 }
 
@@ -211,6 +218,9 @@ func (r *run) runTask(ctx context.Context, id int, f workload.Flow, opened func(
 	for {
 		fate := r.planReader(t)
 		t.diesAt = fate.diesAt
+		if t.Key.Attempt == 0 {
+			r.retried[id] = t.doomed || fate.dies
+		}
 		err := r.attempt(ctx, t, opened)
 		switch {
 		case errors.Is(err, ErrWrongBytes):

@@ -23,7 +23,7 @@ import (
 // a hand-over never waits for a handshake. Datagrams carry tickets, and so are encrypted. There are four exchanges:
 //
 //   - A coflow's owner hands its ticket over to each of the coflow's other hosts, and repeats that until it is acknowledged.
-//   - If no scheduler can tell that a coflow is complete, its owner asks each receiver, likewise.
+//   - For connections, each receiver gives the owner its word that it has all its bytes, likewise.
 //   - Each player sends heartbeats to host 0, the timekeeper. The answer gives the time, and says when to start and stop.
 //   - A receiver pings the senders of a coflow that delivers nothing, to learn whether the path has stalled too.
 const (
@@ -38,7 +38,7 @@ const (
 type datagram struct {
 	From      coflow.Host
 	HandOver  *handOver   `json:",omitempty"` // its Due counts from the sending, since the clocks differ
-	Query     *int        `json:",omitempty"` // asks to be told once the coflow of this index has been received
+	Word      *int        `json:",omitempty"` // says that the sender has received the coflow of this index
 	Ack       *milestone  `json:",omitempty"`
 	Heartbeat *heartbeat  `json:",omitempty"`
 	Answer    *answer     `json:",omitempty"`
@@ -57,7 +57,7 @@ type Exchange struct {
 
 	mu       sync.Mutex
 	polls    map[milestone]*poll
-	reached  map[milestone]bool // It has those of which their owners have asked.
+	handed   map[int]bool // It has the coflows that have been handed over to this host.
 	finished bool
 	latest   answer
 	answered coflow.Time
@@ -90,11 +90,10 @@ func NewExchange(ctx context.Context, p *Player, r Roster) (*Exchange, error) {
 	_ = conn.SetReadBuffer(4 << 20) // what is dropped without it is sent again
 	c := &Exchange{
 		player: p, Roster: r, conn: conn, cipher: aead,
-		polls: map[milestone]*poll{}, reached: map[milestone]bool{},
+		polls: map[milestone]*poll{}, handed: map[int]bool{},
 		timekeeper: timekeeper{notBefore: clock.Now() + max(0, time.Until(r.NotBefore)), heartbeats: make([]heartbeat, len(r.Peers))},
 	}
 	p.handOver = func(q handOver) <-chan struct{} { return c.spread(ctx, q) }
-	p.askReceivers = func(index int) <-chan struct{} { return c.askReceivers(ctx, index) }
 	c.tasks.Go(func() { c.listen(ctx) })
 	c.tasks.Go(func() { c.sendHeartbeats(ctx) })
 	return c, nil
@@ -137,12 +136,10 @@ func (c *Exchange) take(ctx context.Context, d datagram, now coflow.Time) {
 	switch {
 	case d.HandOver != nil && c.isPlaying(d.HandOver.Index):
 		d.HandOver.Due += now
-		c.acknowledge(d.From, milestone{d.HandOver.Index, allOpened}, func() bool {
-			c.player.open(ctx, *d.HandOver)
-			return true
-		})
-	case d.Query != nil && c.isPlaying(*d.Query):
-		c.acknowledge(d.From, milestone{*d.Query, allReceived}, func() bool { return c.player.awaitReceivers(ctx, *d.Query) })
+		c.takeHandOver(ctx, d.From, *d.HandOver)
+	case d.Word != nil:
+		c.takeAck(d.From, milestone{*d.Word, wordGiven})
+		c.acknowledge(d.From, milestone{*d.Word, wordHeard})
 	case d.Ping != 0:
 		c.post(d.From, c.seal(datagram{Echo: d.Ping}))
 	case d.Echo != 0:

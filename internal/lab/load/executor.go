@@ -17,6 +17,7 @@ import (
 
 // The jobs' drivers send each host's Executor an assignment for every coflow that has flows there. It sends updates back: one
 // when it is ready, one at each event of a coflow, one in each updatePeriod, and a last one after the drivers have hung up.
+// None of that crosses a shaped link, as the receivers' words do.
 
 const updatePeriod = 200 * time.Millisecond
 
@@ -26,6 +27,7 @@ type assignment struct {
 	IDs      []int
 	Flows    []workload.Flow // beside IDs
 	Inbound  int             // So many of them end on this host.
+	Driver   coflow.Host
 }
 
 type event uint8
@@ -40,8 +42,8 @@ const (
 
 type update struct {
 	Event    event
-	Index    int // of the event's coflow
-	At       coflow.Time
+	Index    int         // of the event's coflow
+	At       coflow.Time // of the event
 	Verified coflow.Bytes
 	Sending  int64
 	Sent     []sentReading
@@ -64,6 +66,8 @@ type Executor struct {
 	Hosts int
 	Route Route
 	App   *record.App // It may be nil.
+	// Words lead to the hosts of the jobs' drivers, over the same links as the flows. Streams need none.
+	Words map[coflow.Host]io.Writer
 
 	worker  *worker
 	mu      sync.Mutex
@@ -95,8 +99,8 @@ func (e *Executor) Serve(ctx context.Context, stop func(), drivers io.ReadWriter
 }
 
 func (e *Executor) keepTelling(ctx context.Context) {
-	if claimed, is := e.Route.(*ClaimedTCP); is {
-		watchSent(ctx, claimed.TCPPool, e.Hosts, e.worker.alarms, func(readings []sentReading) { e.tell(update{Sent: readings}) })
+	if pool, is := e.Route.(*TCPPool); is && pool.Agent != nil {
+		watchSent(ctx, pool, e.Hosts, e.worker.alarms, func(readings []sentReading) { e.tell(update{Sent: readings}) })
 	}
 	for sleep(ctx, updatePeriod) {
 		e.tell(update{})
@@ -106,13 +110,14 @@ func (e *Executor) keepTelling(ctx context.Context) {
 func (e *Executor) tell(u update) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	u.At, u.Verified, u.Sending = clock.Now(), e.worker.verified(), e.worker.sending.Load()
+	u.Verified, u.Sending = e.worker.verified(), e.worker.sending.Load()
 	_ = e.updates.Encode(u) // If the drivers have gone, Serve reads that.
 }
 
 func (e *Executor) run(ctx context.Context, a *assignment) {
-	tell := func(what event) { e.tell(update{Event: what, Index: a.HandOver.Index}) }
+	tell := func(what event) { e.tell(update{Event: what, Index: a.HandOver.Index, At: clock.Now()}) }
 	var received atomic.Int64
+	var failed atomic.Bool
 	e.worker.openStage(ctx, stage{
 		handOver: a.HandOver,
 		name:     a.Name,
@@ -121,11 +126,19 @@ func (e *Executor) run(ctx context.Context, a *assignment) {
 			}
 		},
 		received: func() {
-			if received.Add(1) == int64(a.Inbound) {
-				tell(allReceived)
+			if received.Add(1) < int64(a.Inbound) {
+				return
 			}
+			at := clock.Now()
+			if a.HandOver.Admission.Connections && !failed.Load() {
+				sayReceived(e.Words[a.Driver], a.HandOver.Index)
+			}
+			e.tell(update{Event: allReceived, Index: a.HandOver.Index, At: at})
 		},
-		abandon: func() { tell(flowFailed) },
+		abandon: func() {
+			failed.Store(true)
+			tell(flowFailed)
+		},
 	})
 	tell(allOpened)
 }

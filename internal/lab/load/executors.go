@@ -10,6 +10,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 var errFlowFailed = errors.New("one of its flows failed")
@@ -32,27 +33,29 @@ type Executors struct {
 	listening   sync.WaitGroup
 
 	mu      sync.Mutex
-	latest  []update // by host
-	running map[int]*dispatch
+	latest  []update    // by host
+	running []*dispatch // beside the workload's coflows; nil until one has started
 	sent    sentLedger
 }
 
 // A dispatch follows one coflow's tasks.
 type dispatch struct {
-	job                *job
-	opening, receiving countdown
-	fail               context.CancelCauseFunc
+	job            *job
+	opening, words countdown
+	fail           context.CancelCauseFunc
 }
 
 // A countdown closes its channel when no host is left.
 type countdown struct {
 	left int
 	done chan struct{}
+	at   *coflow.Time // takes the time of that
 }
 
 func (c *countdown) step() {
 	c.left--
 	if c.left == 0 {
+		*c.at = clock.Now()
 		close(c.done)
 	}
 }
@@ -68,7 +71,7 @@ func (c *countdown) await(ctx context.Context) error {
 // NewPlayer waits until every executor is ready, and returns a player that drives all jobs and leaves their tasks to those.
 func (e *Executors) NewPlayer(w *workload.Workload, registry Registry) (*Player, error) {
 	e.latest = make([]update, len(e.Links))
-	e.running = map[int]*dispatch{}
+	e.running = make([]*dispatch, len(w.Coflows))
 	e.sent = make(sentLedger, len(e.Links))
 	for h, link := range e.Links {
 		updates := gob.NewDecoder(link)
@@ -102,26 +105,25 @@ func (e *Executors) take(host int, u update) {
 	if len(u.Sent) > 0 {
 		e.sent.add(host, u.Sent, e.SeeSent)
 	}
-	d := e.running[u.Index]
-	if d == nil {
+	if u.Event == noEvent || u.Event == executorEnded {
 		return
 	}
+	d := e.running[u.Index]
 	switch u.Event {
 	case allOpened:
 		d.opening.step()
 	case allReceived:
-		d.job.lastByte.Store(max(d.job.lastByte.Load(), int64(u.At)))
-		d.receiving.step()
+		if int64(u.At) > d.job.lastByte.Load() {
+			d.job.lastByte.Store(int64(u.At))
+			d.job.lastHost = coflow.Host(host)
+		}
 	case flowFailed:
 		d.fail(errFlowFailed)
-	}
-	if d.opening.left+d.receiving.left == 0 {
-		delete(e.running, u.Index)
 	}
 }
 
 // run hands a coflow's tasks out, and returns nil once it is complete.
-func (e *Executors) run(ctx context.Context, registry Registry, c *workload.Coflow, j *job, q handOver) error {
+func (e *Executors) run(ctx context.Context, registry Registry, c *workload.Coflow, driver coflow.Host, j *job, q handOver) error {
 	tasks, fail := context.WithCancelCause(ctx)
 	var abandoning sync.WaitGroup
 	defer abandoning.Wait()
@@ -132,23 +134,23 @@ func (e *Executors) run(ctx context.Context, registry Registry, c *workload.Cofl
 			registry.Abandon(ctx, c, q.Admission)
 		}
 	})
-	d := &dispatch{job: j, fail: fail, opening: countdown{done: make(chan struct{})}, receiving: countdown{done: make(chan struct{})}}
-	e.assign(d, c, q)
+	d := &dispatch{job: j, fail: fail, opening: countdown{done: make(chan struct{}), at: &j.opened}, words: countdown{done: j.received, at: &j.heard}}
+	e.assign(d, c, driver, q)
+	if admission := q.Admission; admission.Connections {
+		admission.received = j.received
+		return registry.Finish(tasks, c, admission)
+	}
 	if err := d.opening.await(tasks); err != nil {
 		return err
 	}
-	err := registry.Finish(ctx, c, q.Admission)
-	if errors.Is(err, errAskReceivers) {
-		return d.receiving.await(tasks)
-	}
-	return err
+	return registry.Finish(ctx, c, q.Admission)
 }
 
-func (e *Executors) assign(d *dispatch, c *workload.Coflow, q handOver) {
+func (e *Executors) assign(d *dispatch, c *workload.Coflow, driver coflow.Host, q handOver) {
 	assignments := map[coflow.Host]*assignment{}
 	add := func(h coflow.Host, id int) {
 		if assignments[h] == nil {
-			assignments[h] = &assignment{HandOver: q, Name: c.ID}
+			assignments[h] = &assignment{HandOver: q, Name: c.ID, Driver: driver}
 		}
 		a := assignments[h]
 		a.IDs, a.Flows = append(a.IDs, id), append(a.Flows, c.Flows[id])
@@ -160,7 +162,7 @@ func (e *Executors) assign(d *dispatch, c *workload.Coflow, q handOver) {
 		add(f.Dst, id)
 		assignments[f.Dst].Inbound++
 		if assignments[f.Dst].Inbound == 1 {
-			d.receiving.left++
+			d.words.left++
 		}
 	}
 	d.opening.left = len(assignments)

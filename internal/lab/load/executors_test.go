@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -37,7 +38,11 @@ func playOnExecutors(t *testing.T, registry Registry, route Route, tcp *pipedHos
 		defer near.Close()
 		defer far.Close()
 		executors.Links = append(executors.Links, near)
-		go (&Executor{Host: h, Hosts: sample.Hosts, Route: route}).Serve(ctx, stop, far)
+		heard, said := tcpPair()
+		defer heard.Close()
+		defer said.Close()
+		go executors.HearWords(heard)
+		go (&Executor{Host: h, Hosts: sample.Hosts, Route: route, Words: map[coflow.Host]io.Writer{0: tcp.words(said)}}).Serve(ctx, stop, far)
 	}
 	p := must(executors.NewPlayer(sample, registry))
 	p.Play(t.Context(), clock.Now())
@@ -50,6 +55,33 @@ func TestExecutorsKeepWavesPaceAndRetries(t *testing.T) {
 	checkTimes(t, p.Timings())
 	if got := p.Progress(); got != (Progress{4, 4, sampleBytes}) || problems != nil {
 		t.Errorf("got %+v and %v, want %d bytes", got, problems, sampleBytes)
+	}
+}
+
+func TestReceiversThatFetchKeepWavesPaceAndRetries(t *testing.T) {
+	tcp := pipes()
+	for _, pool := range tcp.pools {
+		pool.Fetching = true
+	}
+	p, problems := playOnExecutors(t, new(Unscheduled), tcp, tcp)
+	checkTimes(t, p.Timings())
+	if got := p.Progress(); got != (Progress{4, 4, sampleBytes}) || problems != nil {
+		t.Errorf("got %+v and %v, want %d bytes", got, problems, sampleBytes)
+	}
+	if _, dialled := tcp.dials.Load([2]coflow.Host{0, 2}); !dialled {
+		t.Error("host 0 did not dial host 2, to which it sends nothing, for the flows that come from there")
+	}
+}
+
+func TestAJobIsTimedUntilItHearsTheLastWord(t *testing.T) {
+	const delay = 200 * ms
+	tcp := pipes()
+	tcp.wordDelay = delay
+	p, problems := playOnExecutors(t, new(Unscheduled), tcp, tcp)
+	for _, timing := range p.Timings() {
+		if timing.LastByte == 0 || timing.Complete < timing.LastByte+delay || problems != nil {
+			t.Errorf("with words that take %v, a job saw %+v and %v", delay, timing, problems)
+		}
 	}
 }
 
@@ -73,7 +105,7 @@ func TestAConnectionThatNeverOpenedAbandonsItsCoflowBeforeTheSeal(t *testing.T) 
 	route := new(outOfFiles)
 	p := must(newWorker(nil, 2, map[coflow.Host]*record.App{0: nil}))
 	ctx, stop := context.WithCancel(t.Context())
-	p.openStage(ctx, stage{flows: slices.All([]workload.Flow{{Dst: 1}}), route: route, abandon: func() { route.abandoned.Store(true) }})
+	p.openStage(ctx, stage{handOver: handOver{Admission: Admission{Connections: true}}, flows: slices.All([]workload.Flow{{Dst: 1}}), route: route, abandon: func() { route.abandoned.Store(true) }})
 	if !route.abandoned.Load() {
 		t.Error("the job would seal a coflow that lacks a flow")
 	}
@@ -102,10 +134,8 @@ func (a *crampedAgent) RoundTrip(*http.Request) (*http.Response, error) {
 func TestAReleaseThatFindsNoFileLosesNoBytes(t *testing.T) {
 	near, far := tcpPair()
 	agent := new(crampedAgent)
-	route := &ClaimedTCP{
-		TCPPool: NewTCPPool(t.Context(), func(coflow.Host) (*net.TCPConn, error) { return near, nil }),
-		Agent:   tunnel.Caller{API: "agent", HTTP: &http.Client{Transport: agent}},
-	}
+	route := NewTCPPool(t.Context(), func(coflow.Host) (*net.TCPConn, error) { return near, nil })
+	route.Agent = &tunnel.Caller{API: "agent", HTTP: &http.Client{Transport: agent}}
 	route.take(far)
 	var got bytes.Buffer
 	received := make(chan error, 1)
@@ -117,6 +147,29 @@ func TestAReleaseThatFindsNoFileLosesNoBytes(t *testing.T) {
 	}
 	if err := <-received; err != nil || got.String() != "payload" || agent.calls.Load() != 3 {
 		t.Errorf("after %d calls the reader has %q and %v", agent.calls.Load(), got.String(), err)
+	}
+}
+
+func TestAnExcessThatStraddlesHalfAWindowIsSeenAmongManyHosts(t *testing.T) {
+	const hosts, burst = 100, 1000
+	period := SentWindow / ticksPerWindow
+	ledger := make(sentLedger, hosts)
+	var peak coflow.Rate
+	for host := range hosts {
+		var readings []sentReading
+		for at := coflow.Time(0); at < 3*SentWindow; at += period {
+			totals := make([]coflow.Bytes, hosts)
+			for _, sentAt := range []coflow.Time{45 * ms, 105 * ms} { // No window that starts at 0 or 50 ms has both.
+				if host == 1 && at > sentAt {
+					totals[0] += burst
+				}
+			}
+			readings = append(readings, sentReading{int64(at / period), at, at, totals})
+		}
+		ledger.add(host, readings, func(_ coflow.Time, _ coflow.Host, _ coflow.Side, rate coflow.Rate) { peak = max(peak, rate) })
+	}
+	if got := peak.Over(SentWindow); got != 2*burst {
+		t.Errorf("the busiest window had %d bytes, want %d", got, 2*burst)
 	}
 }
 

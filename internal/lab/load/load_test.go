@@ -40,9 +40,11 @@ func must[T any](value T, err error) T {
 // pipedHosts is a Carrier with a pool on loopback for each of the sample's hosts.
 type pipedHosts struct {
 	Unscheduled
-	pools [3]*TCPPool
-	Close context.CancelFunc
-	ended sync.Map // By coflow, a channel on which each flow's receiver sends once.
+	pools     [3]*TCPPool
+	Close     context.CancelFunc
+	wordDelay time.Duration
+	dials     sync.Map // It has each dialler and its server.
+	ended     sync.Map // By coflow, a channel on which each flow's receiver sends once.
 }
 
 func pipes() *pipedHosts {
@@ -50,12 +52,20 @@ func pipes() *pipedHosts {
 	p := &pipedHosts{Close: stop}
 	for h := range p.pools {
 		p.pools[h] = NewTCPPool(ctx, func(dst coflow.Host) (*net.TCPConn, error) {
+			p.dials.Store([2]coflow.Host{coflow.Host(h), dst}, true)
 			sender, receiver := tcpPair()
 			p.pools[dst].take(receiver)
 			return sender, nil
 		})
 	}
 	return p
+}
+
+func (p *pipedHosts) words(link io.Writer) io.Writer {
+	return writerFunc(func(word []byte) (int, error) {
+		time.Sleep(p.wordDelay)
+		return link.Write(word)
+	})
 }
 
 func (p *pipedHosts) endings(id coflow.ID) chan error {
@@ -79,13 +89,20 @@ func (p *pipedHosts) Abandon(_ context.Context, _ *workload.Coflow, a Admission)
 	p.endings(a.ID) <- errFlowFailed
 }
 
-func (p *pipedHosts) Finish(_ context.Context, c *workload.Coflow, a Admission) error {
+func (p *pipedHosts) Finish(ctx context.Context, c *workload.Coflow, a Admission) error {
 	for range c.Flows {
 		if err := <-p.endings(a.ID); err != nil {
 			return err
 		}
 	}
-	return nil
+	select {
+	case <-a.received:
+		return nil
+	case err := <-p.endings(a.ID):
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func checkTimes(t *testing.T, timings []Timing) {

@@ -9,11 +9,19 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// A milestone is an event of one coflow, which its owner awaits on other hosts.
+// A milestone is a step of one coflow, which one host awaits of others.
 type milestone struct {
 	Index int
-	Event event
+	Step  step
 }
+
+type step uint8
+
+const (
+	handedOver step = iota // The owner awaits this of the coflow's hosts.
+	wordGiven              // The owner awaits this of the receivers.
+	wordHeard              // A receiver awaits this of the owner.
+)
 
 // A poll is that wait.
 type poll struct {
@@ -22,16 +30,41 @@ type poll struct {
 }
 
 // spread sends a hand-over to the coflow's other hosts. The senders come first, since the receivers have nothing to do until
-// they hear from them.
-func (c *Exchange) spread(ctx context.Context, q handOver) <-chan struct{} {
+// they hear from them. For connections, the channel is closed once every receiver has given its word.
+func (c *Exchange) spread(ctx context.Context, q handOver) (received <-chan struct{}) {
+	if q.Admission.Connections {
+		received = c.expect(milestone{q.Index, wordGiven}, c.hostsOf(q.Index, coflow.Ingress)).answered
+		c.tasks.Go(func() { c.giveWord(ctx, c.Self, q.Index) })
+	}
 	hosts := slices.DeleteFunc(c.hostsOf(q.Index, coflow.Egress, coflow.Ingress), func(h coflow.Host) bool { return h == c.Self })
-	return c.poll(ctx, milestone{q.Index, allOpened}, hosts, func() datagram {
+	c.poll(ctx, milestone{q.Index, handedOver}, hosts, func() datagram {
 		return datagram{HandOver: &handOver{q.Index, q.Admission, q.Due - clock.Now()}}
+	})
+	return received
+}
+
+// takeHandOver starts this host's tasks once, however often the hand-over comes.
+func (c *Exchange) takeHandOver(ctx context.Context, owner coflow.Host, q handOver) {
+	m := milestone{q.Index, handedOver}
+	if c.handed[q.Index] {
+		c.acknowledge(owner, m)
+		return
+	}
+	c.handed[q.Index] = true
+	time.AfterFunc(ackDelay, func() { c.acknowledge(owner, m) })
+	c.tasks.Go(func() {
+		c.player.open(ctx, q)
+		if q.Admission.Connections {
+			c.giveWord(ctx, owner, q.Index)
+		}
 	})
 }
 
-func (c *Exchange) askReceivers(ctx context.Context, index int) <-chan struct{} {
-	return c.poll(ctx, milestone{index, allReceived}, c.hostsOf(index, coflow.Ingress), func() datagram { return datagram{Query: &index} })
+// giveWord tells a coflow's owner once its receivers here, if there are any, have all ended well.
+func (c *Exchange) giveWord(ctx context.Context, owner coflow.Host, index int) {
+	if slices.Contains(c.hostsOf(index, coflow.Ingress), c.Self) && c.player.awaitReceivers(ctx, index) {
+		c.poll(ctx, milestone{index, wordHeard}, []coflow.Host{owner}, func() datagram { return datagram{Word: &index} })
+	}
 }
 
 // hostsOf lists a coflow's hosts, side by side.
@@ -48,16 +81,21 @@ func (c *Exchange) hostsOf(index int, sides ...coflow.Side) (hosts []coflow.Host
 	return hosts
 }
 
-// poll sends a request to the hosts, and sees in the background to those that miss it. The channel is closed once all have answered.
-func (c *Exchange) poll(ctx context.Context, m milestone, hosts []coflow.Host, request func() datagram) <-chan struct{} {
+func (c *Exchange) expect(m milestone, hosts []coflow.Host) *poll {
 	p := &poll{hosts, make(chan struct{})}
 	if len(hosts) == 0 {
 		close(p.answered)
-		return p.answered
+		return p
 	}
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.polls[m] = p
-	c.mu.Unlock()
+	return p
+}
+
+// poll sends a request to the hosts, and repeats it in the background to those that have not acknowledged it.
+func (c *Exchange) poll(ctx context.Context, m milestone, hosts []coflow.Host, request func() datagram) {
+	p := c.expect(m, hosts)
 	tell := func() bool {
 		c.mu.Lock()
 		left := slices.Clone(p.left)
@@ -74,7 +112,6 @@ func (c *Exchange) poll(ctx context.Context, m milestone, hosts []coflow.Host, r
 			wait = min(2*wait, lastRepeat)
 		}
 	})
-	return p.answered
 }
 
 func (c *Exchange) takeAck(from coflow.Host, m milestone) {
@@ -89,26 +126,4 @@ func (c *Exchange) takeAck(from coflow.Host, m milestone) {
 	}
 }
 
-// acknowledge calls reach once, however often the request comes. It answers when that has succeeded, and each copy after that.
-func (c *Exchange) acknowledge(owner coflow.Host, m milestone, reach func() bool) {
-	answer := func() { c.post(owner, c.seal(datagram{Ack: &m})) }
-	if reached, asked := c.reached[m]; asked {
-		if reached {
-			answer()
-		}
-		return
-	}
-	awaited := c.player.awaitsOpening(m.Index)
-	c.reached[m] = !awaited
-	if !awaited {
-		time.AfterFunc(ackDelay, answer)
-	}
-	c.tasks.Go(func() {
-		if reach() && awaited {
-			answer()
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.reached[m] = true
-		}
-	})
-}
+func (c *Exchange) acknowledge(to coflow.Host, m milestone) { c.post(to, c.seal(datagram{Ack: &m})) }

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -31,6 +29,7 @@ type Scheduled struct {
 	Agents   []*client.Client // by host; only the player's own are needed
 	History  *record.History
 	Idle     time.Duration // the cluster's idle time-out, if it is not the default
+	Fetching bool          // as in a TCPPool
 
 	once   sync.Once
 	prefix string // keeps this run's names apart from those of others on the same cluster
@@ -91,7 +90,8 @@ func (s *Scheduled) record(ctx context.Context, note record.Call, cf client.Cofl
 		note.State = cf.State
 		note.Reason = cf.Reason
 		note.Sealed = cf.Sealed
-		note.Service, note.Exact = coflow.Bytes(cf.Service), cf.State.Ended() && !cf.ServiceIsLowerBound
+		note.Withheld = cf.Service < 0
+		note.Service, note.Exact = coflow.Bytes(max(0, cf.Service)), cf.State.Ended() && !cf.ServiceIsLowerBound
 	case errors.Is(err, client.ErrNotFound):
 		note.Result = record.Answered
 	case refused:
@@ -118,10 +118,7 @@ func (s *Scheduled) registration(tenant int, name string) client.Registration {
 }
 
 func (s *Scheduled) register(ctx context.Context, r client.Registration, ask func(context.Context, client.Registration) (client.Coflow, error)) (client.Coflow, error) {
-	note := record.Call{Op: record.Register, Tenant: r.Tenant, Name: r.Name}
-	for _, name := range r.Entrances {
-		note.Entrance = new(coflow.Host(slices.Index(s.Names, name)))
-	}
+	note := record.Call{Op: record.Register, Tenant: r.Tenant, Name: r.Name, Entrances: len(r.Entrances) > 0}
 	return s.call(ctx, note, func() (client.Coflow, error) { return ask(ctx, r) })
 }
 
@@ -130,7 +127,7 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, e
 	return s.admit(ctx, c, nil)
 }
 
-// admitConnections names the driver's host as an entrance, as a connector's registration does.
+// admitConnections registers as a connector does, so that any host may open connections with no leader.
 func (s *Scheduled) admitConnections(ctx context.Context, c *workload.Coflow) (Admission, error) {
 	return s.admit(ctx, c, []string{s.Names[s.Workload.Driver(c.Tenant)]})
 }
@@ -138,7 +135,7 @@ func (s *Scheduled) admitConnections(ctx context.Context, c *workload.Coflow) (A
 func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []string) (Admission, error) {
 	jobs := s.Tenants[c.Tenant]
 	r := s.registration(c.Tenant, c.ID)
-	r.Entrances = entrances
+	r.Entrances, r.AnyEntrance = entrances, entrances != nil
 	r.Job, r.Provisional = c.Job, true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
@@ -160,55 +157,7 @@ func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []s
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active[cf.ID] = c.Tenant
-	return Admission{ID: cf.ID, Ticket: cf.Ticket}, nil
-}
-
-// Finish seals and waits. A small coflow does both in one call, and notes when it is delivered. The others seal
-// first, or the audit would never see an acknowledged seal that a failover could lose.
-func (s *Scheduled) Finish(ctx context.Context, c *workload.Coflow, admission Admission) error {
-	return s.sealAndWait(ctx, c, admission, client.FirstFlows(len(c.Flows)))
-}
-
-func (s *Scheduled) sealAndWait(ctx context.Context, c *workload.Coflow, admission Admission, flows client.Seal) error {
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.active, admission.ID)
-	}()
-	jobs := s.Tenants[c.Tenant]
-	seal := record.Call{Op: record.Seal, Coflow: admission.ID, Flows: int(flows.Flows.Len())}
-	wait := record.Call{Op: record.Wait, Coflow: admission.ID}
-	if float64(c.Bytes())*s.Workload.Scale <= float64(coflow.GB) {
-		waiting, giveUp := context.WithCancel(ctx)
-		defer giveUp()
-		var delivery errgroup.Group
-		delivery.Go(func() error {
-			err := s.awaitDelivery(ctx, jobs, admission, flows, seal)
-			if err != nil && !errors.Is(err, client.ErrConflict) && !errors.As(err, new(*client.EndedError)) { // The coflow will not end.
-				giveUp()
-				return fmt.Errorf("sealing: %w", err)
-			}
-			return nil
-		})
-		_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(waiting, admission.ID) })
-		return errors.Join(delivery.Wait(), err)
-	}
-	if _, err := s.call(ctx, seal, func() (client.Coflow, error) { return jobs.Seal(ctx, admission.ID, flows) }); err != nil {
-		return fmt.Errorf("sealing: %w", err)
-	}
-	_, err := s.call(ctx, wait, func() (client.Coflow, error) { return jobs.Wait(ctx, admission.ID) })
-	return err
-}
-
-func (s *Scheduled) awaitDelivery(ctx context.Context, jobs *client.Client, admission Admission, flows client.Seal, seal record.Call) error {
-	seal.Start, seal.Result, seal.Reason = clock.Now(), record.Errored, "provisional" // The call does not tell when the seal was committed.
-	err := jobs.SealAndWaitDelivered(ctx, admission.ID, flows)
-	seal.End, seal.Delivered = clock.Now(), err == nil
-	s.History.AddCall(seal)
-	if err == nil && admission.delivered != nil {
-		*admission.delivered = seal.End
-	}
-	return err
+	return Admission{ID: cf.ID, Ticket: cf.Ticket, Connections: entrances != nil}, nil
 }
 
 // Abandon cancels.
@@ -224,7 +173,7 @@ func (s *Scheduled) cancel(ctx context.Context, tenant int, id coflow.ID, reason
 
 func (s *Scheduled) get(ctx context.Context, tenant int, id coflow.ID) (service int64) {
 	cf, _ := s.call(ctx, record.Call{Op: record.Get, Coflow: id}, func() (client.Coflow, error) { return s.Tenants[tenant].Get(ctx, id) })
-	return cf.Service
+	return max(0, cf.Service) // A count that is withheld is no sign of progress.
 }
 
 func flowOf(stream Stream) client.Flow {

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// absence is how long a player or the timekeeper may be silent before the others start or finish without it.
+	// absence is how long a player may be silent before the others start without it.
 	absence = 30 * time.Second
+	// desertion is how long a player or the timekeeper may be silent before the others finish without it. They then close
+	// their connections, which would fail the coflows of a host that is only overloaded.
+	desertion = 5 * time.Minute
 	// mostAbsent keeps their list within a datagram. No more than one host in ten may be absent either.
 	mostAbsent = 100
 )
@@ -70,7 +73,7 @@ func (c *timekeeper) answer(from coflow.Host, called heartbeat, now coflow.Time)
 			c.start = Start{max(now+leadIn(hosts), c.notBefore), absent}
 		}
 	}
-	playing := func(last heartbeat) bool { return last.Sent != 0 && !last.Finished && now-last.Sent < absence }
+	playing := func(last heartbeat) bool { return last.Sent != 0 && !last.Finished && now-last.Sent < desertion }
 	return &answer{called.Sent, now, c.start, c.start.Origin != 0 && !slices.ContainsFunc(c.heartbeats, playing)}
 }
 
@@ -175,7 +178,7 @@ func (c *Exchange) Gather(ctx context.Context) (origin coflow.Time, start Start,
 func (c *Exchange) Leave(ctx context.Context) {
 	c.until(ctx, func() bool {
 		c.finished = true
-		return c.latest.Over || clock.Now()-c.answered > absence
+		return c.latest.Over || clock.Now()-c.answered > desertion
 	})
 	if c.Self == 0 {
 		sleep(ctx, 500*time.Millisecond+12*heartbeatPeriod(len(c.Peers))) // to tell them all

@@ -56,3 +56,17 @@ func TestRunsInARowDoNotMix(t *testing.T) {
 		t.Errorf("a player of the last run was told %+v", a)
 	}
 }
+
+func TestTheRunIsNotOverWhileAHostMayOnlyBeOverloaded(t *testing.T) {
+	var c timekeeper
+	start, began := gather(&c, func(coflow.Host, coflow.Time) bool { return true })
+	overAfter := func(silence time.Duration) (over bool) { // Host 0 alone has not finished.
+		for h := coflow.Host(1); int(h) < len(c.heartbeats); h++ {
+			over = c.answer(h, heartbeat{Origin: start.Origin, Finished: true}, began+silence).Over
+		}
+		return over
+	}
+	if overAfter(2*time.Minute) || !overAfter(desertion) {
+		t.Errorf("the others should wait for a silent host for %v", desertion)
+	}
+}

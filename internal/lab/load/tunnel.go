@@ -17,10 +17,11 @@ const maxTunnels = 64
 
 // runTunnel carries a flow over a TCP connection through a tunnel. The agents choose their own IDs for it, so on the
 // record it has one that no seal can name. A tunnel that a fault has broken is the program's business, and is not retried.
-func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, opened func()) error {
+// The seal must wait until ended has been called, since it passes on the reader's word.
+func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, ended func()) error {
+	defer ended()
 	target, err := net.Listen("tcp", net.JoinHostPort(r.site.TunnelTarget(int(f.Dst)), "0"))
 	if err != nil {
-		opened()
 		return err
 	}
 	defer target.Close()
@@ -28,7 +29,8 @@ func (r *run) runTunnel(ctx context.Context, id int, f workload.Flow, opened fun
 	t := transfers(r.admission, id, f)[0]
 	t.Key.Flow += coflow.FirstTunnelFlow
 	t.route = tunnelRoute{r.Driver, target}
-	err = r.attempt(ctx, t, opened)
+	err = r.attempt(ctx, t, func() {})
+	r.whole[id] = err == nil
 	switch {
 	case err == nil || errors.Is(err, ErrWrongBytes):
 		return err
@@ -44,7 +46,7 @@ type tunnelRoute struct {
 	target net.Listener
 }
 
-// Send returns once the entrance has accepted the connection, after which a seal no longer turns it away.
+// Send returns once the entrance has accepted the connection.
 func (t tunnelRoute) Send(ctx context.Context, s Stream) (Sender, error) {
 	api, err := t.site.TunnelAPI(int(s.Src))
 	if err != nil {

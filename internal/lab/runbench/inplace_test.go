@@ -21,18 +21,21 @@ func inPlaceBed(t *testing.T, w *workload.Workload) Testbed {
 	return Testbed{Members: 1, Network: network, InPlace: true}
 }
 
-func TestAWorkloadPlaysInPlace(t *testing.T) { playInPlace(t, "") }
+func TestAWorkloadPlaysInPlace(t *testing.T) { playInPlace(t, "", false) }
+
+func TestAWorkloadIsFetchedInPlace(t *testing.T) { playInPlace(t, "", true) }
 
 func TestAWorkloadPlaysInPlaceThroughAnAgentsRestart(t *testing.T) {
-	playInPlace(t, "kill-agent:0@1s+500ms")
+	playInPlace(t, "kill-agent:0@1s+500ms", false)
 }
 
-func playInPlace(t *testing.T, faults string) {
+func playInPlace(t *testing.T, faults string, fetching bool) {
 	testenv.Long(t)
 	if !inNamespace(t) {
 		return
 	}
 	x := trial(t, 3*time.Second)
+	x.Fetching = fetching
 	bed := inPlaceBed(t, x.Workload)
 	bed.Faults = must(fault.Parse(faults, 1, 1, x.Workload))
 	r := must(Run(t.Context(), x, bed))

@@ -127,7 +127,7 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	if seat.PlainTCP != "" {
 		part.Run.Policy, part.Unscheduled = "tcp-"+seat.PlainTCP, true
 	}
-	roster.Secret += fmt.Sprint(part.Workload, part.Run.Policy, seat.Transports)
+	roster.Secret += fmt.Sprint(part.Workload, part.Run.Policy, seat.Transports, t.Fetching)
 	s := newSession(ctx, t, roster.Self)
 	pool, err := s.takeSeat(site, seat, hosts)
 	if err != nil {

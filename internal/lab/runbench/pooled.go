@@ -43,10 +43,11 @@ func (site Site) attachPooled(s *session, seat Participant, hosts []config.Host)
 	} else if !state.Enabled {
 		return nil, fmt.Errorf("the agent does not schedule in place: %s", state.Reason)
 	}
+	pool.Agent = &agent
 	if err := s.startRecords(carrier); err != nil {
 		return nil, err
 	}
-	return pool, s.adopt(load.NewPooledPlayer(s.Workload, load.ScheduledConnections{Scheduled: carrier}, &load.ClaimedTCP{TCPPool: pool, Agent: agent}, s.apps))
+	return pool, s.adopt(load.NewPooledPlayer(s.Workload, load.ScheduledConnections{Scheduled: carrier}, pool, s.apps))
 }
 
 func (s *session) servePool(seat Participant, hosts []config.Host) (*load.TCPPool, error) {
@@ -70,18 +71,19 @@ func (s *session) servePool(seat Participant, hosts []config.Host) (*load.TCPPoo
 	pool := load.NewTCPPool(s.ctx, func(dst coflow.Host) (*net.TCPConn, error) {
 		return dialer.DialTCP(s.ctx, "tcp", netip.AddrPort{}, servers.Peers[dst])
 	})
+	pool.Fetching = s.Fetching
 	s.background.Go(func() { s.stop(pool.Serve(listener)) })
 	return pool, nil
 }
 
-// warmPool connects to every host to which this one has flows. The order is random, so that not all dial the same at once.
+// warmPool connects to every host that this one's flows will dial. The order is random, so that not all dial the same at once.
 func warmPool(pool *load.TCPPool, w *workload.Workload, self coflow.Host) error {
 	const dials = 4
 	peers := map[coflow.Host]bool{}
 	for _, c := range w.Coflows {
 		for _, f := range c.Flows {
-			if f.Src == self {
-				peers[f.Dst] = true
+			if dialler, server := load.Ends(f, pool.Fetching); dialler == self {
+				peers[server] = true
 			}
 		}
 	}
