@@ -73,8 +73,8 @@ func (s *session) handleOrPostpone(m *wire.Local, payload *bufchain.Chain) error
 			s.agent.awaitLeadersClock()
 			s.handling.Lock()
 			defer s.handling.Unlock()
-			if s.handlePostponed() != nil {
-				s.hangUp()
+			if err := s.handlePostponed(); err != nil {
+				s.hangUp(err)
 			}
 		})
 	}

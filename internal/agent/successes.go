@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (f *acksWriter) holdIfUnsaved(one success) {
 	case one.batch <= s.synced:
 		one.to.send(one.message, nil)
 	case session.heldSuccesses == maxHeldSuccesses:
-		session.hangUp()
+		session.hangUp(fmt.Errorf("%d of its successes wait for the disk", maxHeldSuccesses))
 	default:
 		if len(s.held) == 0 {
 			s.timer.Reset(acksPatience)
