@@ -35,7 +35,7 @@ type digest struct {
 
 const (
 	digestSuffix = ".digest"
-	digestMagic  = "shufflefair digest 6\n"
+	digestMagic  = "shufflefair digest 7\n"
 	maxDigest    = 1 << 30
 )
 
@@ -149,6 +149,7 @@ func (s *sending) code(c *codec) {
 	})
 	c.curve(&s.sent)
 	c.time(&s.ended)
+	c.time(&s.quit)
 	relative(c, sizes, &s.size, s.ready.total)
 }
 
@@ -156,6 +157,7 @@ func (r *receiving) code(c *codec) {
 	c.begin(&r.key, &r.lifetime)
 	c.curve(&r.taken)
 	c.time(&r.ended)
+	c.time(&r.quit)
 	list(c, &r.reading, func(x *span) {
 		relative(c, smalls, &x.from, r.opened)
 		relative(c, smalls, &x.to, r.ended)

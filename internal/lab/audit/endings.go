@@ -33,23 +33,13 @@ func (m *merge) checkEnding(s *coflowRecord, t *tally) {
 	m.checkDoubtHasCause(s, t)
 }
 
-// checkNothingDelivers finds a coflow that was shown complete while a tunnel or a retry was still under way. The seal
-// names neither. A tunnel counts if it was opened before the seal. A retry races with the ending that its earlier
-// attempt has earned, so it counts only if it had its reader before then.
+// checkNothingDelivers finds a coflow that was shown complete while a tunnel from before its seal was still under way.
 func (m *merge) checkNothingDelivers(s *coflowRecord, seal record.Call, t *tally) {
 	complete := firstSeen(s.calls, func(state coflow.State) bool { return state == coflow.Complete })
-	earned := s.completableAt()
-	for i := range s.flows {
+	for i := 0; i < len(s.flows) && complete != coflow.Never; i++ {
 		f := &s.flows[i]
-		if f.out == nil || f.in == nil || complete == coflow.Never || !f.underWay(complete+m.clockError) {
-			continue
-		}
-		switch {
-		case f.isTunnel() && f.out.opened+m.clockError < seal.Start:
+		if f.isTunnel() && f.out != nil && f.in != nil && f.out.opened+m.clockError < seal.Start && f.underWay(complete+m.clockError) {
 			t.breach(complete, "coflow %d was shown complete while its tunnel from host %d to host %d was still delivering", s.id, f.src, f.dst)
-			return
-		case !f.isTunnel() && f.in.opened+m.clockError < min(earned, complete) && !m.wasLeftBehind(s, f, complete):
-			t.breach(complete, "coflow %d was shown complete while %v was still delivering to host %d", s.id, f.key, f.dst)
 			return
 		}
 	}
@@ -99,37 +89,13 @@ func (f *flow) underWay(at coflow.Time) bool {
 	return f.in.taken.last() > at || min(f.out.ended, f.in.ended, f.wholeAt()) > at
 }
 
-// completableAt is when a coflow had been sealed and each of the seal's flows had arrived once, or coflow.Never.
-func (s *coflowRecord) completableAt() coflow.Time {
-	for _, c := range s.calls {
-		if c.Op == record.Seal && c.Result != record.Refused {
-			return max(c.Start, s.arrivedAt(c.Flows))
-		}
-	}
-	return coflow.Never
-}
-
-// arrivedAt is when each of the flows that a seal names had arrived whole for the first time, or coflow.Never.
-func (s *coflowRecord) arrivedAt(named int) coflow.Time {
-	last := always
-	flows := s.flows
-	for id := range coflow.FlowID(named) {
-		whole := coflow.Never
-		for ; len(flows) > 0 && flows[0].key.Flow == id; flows = flows[1:] {
-			whole = min(whole, flows[0].wholeAt())
-		}
-		last = max(last, whole)
-	}
-	return last
-}
-
 // checkEndsPromptly finds a sealed coflow that went on waiting after all of its flows had ended well, though its own
 // hosts and the coordinators were in good health, and no fault had destroyed the evidence.
 func (m *merge) checkEndsPromptly(s *coflowRecord, t *tally) {
 	done := coflow.Never
 	waited := lastSeenLive(s.calls)
 	for _, c := range s.calls {
-		if c.Op == record.Seal && c.Result == record.Answered && s.arrived(c.Flows) {
+		if c.Op == record.Seal && c.Result == record.Answered && s.arrivedAt(c) != coflow.Never {
 			done = min(done, c.End)
 		}
 		if c.Op == record.Wait && c.Result == record.Answered && c.End-c.Start > noticeWithin {

@@ -34,44 +34,7 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 			j.get(5*sec, coflow.Complete, 0)
 		}
 	}
-	// The first attempt arrives at once, and the seal's other flow at 4 s.
-	retry := func(opened coflow.Time, also func(*scene)) func(*scene) {
-		return func(s *scene) {
-			j := s.job("ads")
-			for _, at := range []coflow.Time{20 * ms, 4 * sec} {
-				f := j.send(10*ms, 0, 1, 100)
-				f.frame(at, 100)
-				f.end(at+ms, true, true)
-			}
-			j.seal(30 * ms)
-			j.unnamed(opened, coflow.FlowKey{Attempt: 1}, 0, 2).end(4100*ms, false, false)
-			j.get(4010*ms, coflow.Complete, 0)
-			also(s)
-		}
-	}
-	// Attempt 1 is on a host that is paused. Of attempts 0 and 2, one arrives and the other fails.
-	leftBehind := func(arrives uint32) func(*scene) {
-		return func(s *scene) {
-			j := s.job("ads")
-			first := j.send(10*ms, 0, 1, 100)
-			j.unnamed(sec, coflow.FlowKey{Attempt: 1}, 0, 2).end(8*sec, false, false)
-			s.fault(record.AgentPaused, 2*sec, 7*sec, 2)
-			last := j.unnamed(3*sec, coflow.FlowKey{Attempt: 2}, 0, 1)
-			if arrives == 0 {
-				first.frame(20*ms, 100)
-			} else {
-				last.atSender(3*sec, record.Closed, 1e9, 0)
-				last.frame(3500*ms, 1e9)
-			}
-			first.end(30*ms, arrives == 0, arrives == 0)
-			last.end(4*sec, arrives == 2, arrives == 2)
-			j.seal(4 * sec)
-			j.get(5*sec, coflow.Complete, 0)
-		}
-	}
 	catches(t, report.CompleteAfterAck, 10*sec,
-		plant{"an attempt that a higher one has replaced", "", leftBehind(2)},
-		plant{"an attempt beside a higher one that has failed", "attempt 1 was still delivering", leftBehind(0)},
 		plant{"a tunnel", "while its tunnel from host 0 to host 1", tunnel(500*ms, 8*sec)},
 		plant{"a tunnel that has broken", "delivered only", tunnel(500*ms, 4*sec)},
 		plant{"a tunnel that has ended well", "", func(s *scene) {
@@ -98,9 +61,35 @@ func TestCompleteWhileSomethingDelivers(t *testing.T) {
 			tunnel(500*ms, 8*sec)(s)
 			s.emit(0, 3*sec, trace.Event{Kind: record.SendFailed, Flow: coflow.FlowKey{Coflow: 1, Flow: coflow.FirstTunnelFlow}})
 		}},
-		plant{"a retry", "flow 0 attempt 1 was still", retry(sec, func(*scene) {})},
-		plant{"a retry from just before the ending", "attempt 1 was still delivering", retry(3900*ms, func(*scene) {})},
-		plant{"a retry that no leader could hear of", "attempt 1 was still delivering", retry(sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},
+	)
+}
+
+// Attempt 0 arrives at once. The job seals at 3 s, and its coflow is shown complete at 4 s.
+func TestCompleteAwaitsTheAttemptsThatTheSealNames(t *testing.T) {
+	resent := func(named, attempt uint32, arrives coflow.Time, also func(*scene)) func(*scene) {
+		return func(s *scene) {
+			j := s.job("ads")
+			first := j.send(10*ms, 0, 1, 100)
+			first.frame(20*ms, 100)
+			first.end(21*ms, true, true)
+			again := j.unnamed(sec, coflow.FlowKey{Attempt: attempt}, 0, 2)
+			again.atSender(sec, record.Closed, 1e9, 0)
+			again.frame(arrives, 1e9)
+			again.end(arrives+ms, true, true)
+			j.sealWith(3*sec, record.Call{Attempts: map[coflow.FlowID]uint32{0: named}})
+			j.get(4*sec, coflow.Complete, 0)
+			also(s)
+		}
+	}
+	calm := func(*scene) {}
+	const early = "before the last byte of its flow 0 was taken in attempt 1 or a later one"
+	catches(t, report.CompleteAfterAck, 10*sec,
+		plant{"the named attempt has arrived", "", resent(1, 1, 2*sec, calm)},
+		plant{"a later one has", "", resent(1, 2, 2*sec, calm)},
+		plant{"it still delivers", early, resent(1, 1, 4002*ms, calm)},
+		plant{"no leader could hear of it", early, resent(1, 1, 5*sec, func(s *scene) { s.fault(record.AgentCut, 0, 5*sec, 2) })},
+		plant{"only earlier ones have arrived", "never arrived whole in attempt 2", resent(2, 1, 2*sec, calm)},
+		plant{"a retry that is not named", "", resent(0, 1, 5*sec, calm)},
 	)
 }
 

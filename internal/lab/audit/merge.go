@@ -32,6 +32,7 @@ type merge struct {
 
 	digests    []*digest
 	missing    int // hosts whose applications' events may be incomplete
+	gapped     int // hosts whose gates dropped events while their agents ran
 	faults     []record.Fault
 	stalls     stalls // those long enough to excuse a backlog
 	everyStall stalls
@@ -180,6 +181,13 @@ func (m *merge) takeDigest(d *digest, find func(coflow.ID) *coflowRecord) {
 	if d == nil {
 		return
 	}
+	// The events that a killed agent takes with it end with the next agent's start, or never.
+	dropped := func(x span) bool {
+		return x.from != always && 0 < x.to && x.to < m.length && !slices.Contains(d.starts, x.to)
+	}
+	if slices.ContainsFunc(d.blind, dropped) {
+		m.gapped++
+	}
 	m.grid = max(m.grid, d.grid)
 	m.capacity.add(d.capacity)
 	m.checkExcess(d)
@@ -326,9 +334,6 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	note := func(name, format string, args ...any) {
 		amend(name, func(v *report.Verdict) { v.Note = fmt.Sprintf(format, args...) })
 	}
-	if m.missing > 0 {
-		note(report.ExactlyOnce, "the applications' record is cut short or missing on %d of %d hosts", m.missing, len(m.digests))
-	}
 	if m.clockError > 0 {
 		note(report.PortCapacity, "the hosts share no clock, so what senders released was not summed by destination")
 	}
@@ -345,6 +350,16 @@ func (m *merge) verdicts() map[string]report.Verdict {
 	void := func(name, format string, args ...any) {
 		amend(name, func(v *report.Verdict) { v.Void = true })
 		note(name, format, args...)
+	}
+	if m.missing > 0 {
+		for _, name := range []string{report.ExactlyOnce, report.CompleteAfterAck, report.ServiceRollback, report.Progress, report.TenantShare} {
+			void(name, "the applications' record has a gap, or is missing, on %d of %d hosts", m.missing, len(m.digests))
+		}
+	}
+	if m.gapped > 0 {
+		for _, name := range []string{report.PortCapacity, report.Floor} {
+			void(name, "the gates' record has a gap on %d of %d hosts, whose disks fell behind", m.gapped, len(m.digests))
+		}
 	}
 	if n := m.durable.undecided; n > 0 {
 		void(report.RegistrationDurable, "%d histories were too tangled to decide in %v", n, m.searchLimit)

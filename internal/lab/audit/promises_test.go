@@ -90,7 +90,6 @@ func TestExactlyOnce(t *testing.T) {
 			s.job("ads").send(sec, 0, 1, 100)
 			s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Reading })
 		}},
-		plant{"an error at both ends", "", half(func(f *stream) { f.end(30*ms, false, false) })},
 		plant{"an error for a whole flow", "", half(func(f *stream) { f.frame(30*ms, 100); f.end(40*ms, false, true) })},
 		plant{"a receiver whose record was cut short", "", half(func(f *stream) {
 			f.atReceiver(20*ms, record.AppLost, 0, 0)
@@ -322,7 +321,7 @@ func TestServiceRollback(t *testing.T) {
 			firstTry := j.send(0, 0, 1, 100)
 			firstTry.frame(ms, 100)
 			firstTry.end(2*ms, true, true)
-			j.call(3*ms, record.Call{Op: record.Seal, Coflow: j.id, End: 4 * ms, Flows: 1})
+			j.sealWith(3*ms, record.Call{Attempts: map[coflow.FlowID]uint32{0: 1}})
 			j.unnamed(0, coflow.FlowKey{Attempt: 1}, 0, 1).serve(0, 7*sec, 100)
 			s.fault(record.LeaderLost, 5*sec, 7*sec)
 			j.get(6*sec, coflow.Active, 400_099)
@@ -564,6 +563,9 @@ func TestWhatTheRecordCannotDecideIsVoid(t *testing.T) {
 		{"a rollback within a coarse step", report.ServiceRollback, 7 * sec, func(s *scene) { large(s); rolledBack(s, 400_000) }},
 		{"a shortfall between two coarse windows", report.TenantShare, 130 * sec, func(s *scene) { large(s); shortAtBothEdges(s) }},
 		{"clocks that do not agree", report.Progress, 10 * sec, stalled(8*sec, func(f *stream) { f.run.Skew = record.Unsynchronised })},
+		{"a gap in a reader's events", report.ExactlyOnce, 5 * sec, readerHasAGap},
+		{"that gap, for the ending", report.CompleteAfterAck, 5 * sec, readerHasAGap},
+		{"a gap in the events of a gate that lives", report.PortCapacity, 5 * sec, func(s *scene) { s.emit(1, 1500*ms, trace.Event{Kind: record.GateLost}) }},
 		{"a search that runs out of time", report.RegistrationDurable, 5 * sec, tangled},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -582,6 +584,18 @@ func TestWhatTheRecordCannotDecideIsVoid(t *testing.T) {
 			}
 		})
 	}
+}
+
+// readerHasAGap has a flow arrive whole, while its reader's record drops the second of three reads.
+func readerHasAGap(s *scene) {
+	j := s.job("ads")
+	f := j.send(10*ms, 0, 1, 300)
+	f.serve(20*ms, 50*ms, 10)
+	s.events = slices.DeleteFunc(s.events, func(e hostEvent) bool { return e.Kind == record.Took && e.Offset == 100 })
+	f.atReceiver(20*ms, record.AppLost, 0, 0)
+	f.end(50*ms, true, true)
+	j.seal(60 * ms)
+	j.get(sec, coflow.Complete, 300)
 }
 
 // tangled loses a registration behind 60 look-ups that overlap, so that a search must try each of their subsets.

@@ -60,7 +60,7 @@ func (s *coflowRecord) checkFinalCount(t *tally) {
 	sizes := map[coflow.FlowID]coflow.Bytes{} // Any one of a flow's whole attempts may have completed the coflow.
 	for i := range s.flows {
 		f := &s.flows[i]
-		if f.in == nil || !f.in.clean || f.key.Flow >= coflow.FlowID(s.calls[sealed].Flows) {
+		if f.in == nil || !f.in.clean || f.key.Flow >= coflow.FlowID(s.calls[sealed].Flows) || f.key.Attempt < s.calls[sealed].Attempts[f.key.Flow] {
 			continue
 		}
 		if size, known := sizes[f.key.Flow]; !known || f.in.taken.total < size {
@@ -230,9 +230,6 @@ func (m *merge) countedUntil(s *coflowRecord) func(*flow) coflow.Time {
 	completable := s.completableAt()
 	return func(f *flow) coflow.Time {
 		if seen == coflow.Never && f.key.Attempt > 0 { // A retry may outlive the completion, which makes the count final too.
-			if m.awaited(f, completable) {
-				return coflow.Never
-			}
 			return max(completable, live-rollbackLimit-m.clockError)
 		}
 		if seen == coflow.Never {
@@ -240,11 +237,6 @@ func (m *merge) countedUntil(s *coflowRecord) func(*flow) coflow.Time {
 		}
 		return max(live, min(seen, f.in.taken.last()), 0) - rollbackLimit - m.clockError
 	}
-}
-
-// awaited reports whether a leader has had a second to hear of a retry before its coflow could complete, and so must wait for it.
-func (m *merge) awaited(retry *flow, completable coflow.Time) bool {
-	return retry.in.opened+rollbackLimit+m.clockError < completable && !m.outOfContact(retry).overlaps(span{retry.in.opened, retry.in.ended})
 }
 
 // outOfContact is when one of a flow's agents may have had no leader to report to.

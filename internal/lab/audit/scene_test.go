@@ -109,9 +109,13 @@ func (s *scene) register(at coflow.Time, tenant string, state coflow.State) *job
 
 func (s *scene) job(tenant string) *job { return s.register(0, tenant, coflow.Active) }
 
-func (j *job) seal(at coflow.Time) {
+func (j *job) seal(at coflow.Time) { j.sealWith(at, record.Call{}) }
+
+// sealWith takes from c what the seal says beside its flows, and its answer.
+func (j *job) sealWith(at coflow.Time, c record.Call) {
 	j.sealed = true
-	j.call(at, record.Call{Op: record.Seal, Coflow: j.id, Flows: j.flows, State: coflow.Active})
+	c.Op, c.Coflow, c.Flows, c.State = record.Seal, j.id, j.flows, cmp.Or(c.State, coflow.Active)
+	j.call(at, c)
 }
 
 func (j *job) get(at coflow.Time, state coflow.State, service coflow.Bytes) {
@@ -196,6 +200,7 @@ func fullScene() *scene {
 		paced.atSender(at, record.Ready, paced.offset+100, 0)
 		paced.frame(at+ms+at%(3*ms), 100)
 	}
+	paced.atSender(6*sec, record.SenderQuit, 0, 0)
 	paced.end(6*sec, false, false)
 	return s
 }

@@ -34,6 +34,8 @@ const (
 	SliceSet
 
 	Asked
+	SenderQuit
+	ReceiverQuit
 )
 
 // An App records what the applications on one host do and see. Its methods may be called concurrently.
@@ -72,6 +74,11 @@ func (a *App) Reading(flow coflow.FlowKey, on bool) {
 
 // Asked says that the receiver has asked for a retry. Reading follows once it has the reader.
 func (a *App) Asked(flow coflow.FlowKey) { a.emit(Asked, flow, 0, 0, 0) }
+
+// Quit says that the sender or the receiver is about to abort the flow of its own accord, so that an error is no surprise.
+func (a *App) Quit(flow coflow.FlowKey, side coflow.Side) {
+	a.emit(pick(side == coflow.Egress, SenderQuit, ReceiverQuit), flow, 0, 0, 0)
+}
 
 // Took says that the receiver got n bytes from offset, and whether they were the ones that belong there.
 func (a *App) Took(flow coflow.FlowKey, offset, n coflow.Bytes, right bool) {

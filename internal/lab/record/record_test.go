@@ -93,6 +93,26 @@ func TestAWriterFlushesByItselfAndOwnsUpToDrops(t *testing.T) {
 	})
 }
 
+// No time passes, so only the buffer's size can start a flush.
+func TestAFastReadersEventsDoNotWaitForThePeriod(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		w, err := OpenApp(dir, 0)
+		must(t, err)
+		const batches, each = 32, bufferBound / 16 / 16
+		for range batches {
+			for range each {
+				w.Trace(&sample[2])
+			}
+			synctest.Wait()
+		}
+		must(t, w.Close())
+		if n := len(replayed(t, dir)); n != batches*each {
+			t.Errorf("the file has %d of %d events", n, batches*each)
+		}
+	})
+}
+
 func TestBadRecordsAreExplained(t *testing.T) {
 	dir := t.TempDir()
 	_, noRun := LoadRun(dir)

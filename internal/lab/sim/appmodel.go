@@ -40,6 +40,7 @@ func (m *machine) writeByModel(s *source) {
 		m.after(h.lifetime, func() {
 			m.later(func() {
 				if !s.over && s.out != nil {
+					m.app.Quit(s.key, coflow.Egress)
 					m.core.Sender.Abort(m.local, s.out, "the task gave up")
 				}
 			})
@@ -86,6 +87,7 @@ func (m *machine) planNextRead(s *sink) {
 	if s.model.quitsAt > 0 && s.taken >= s.model.quitsAt {
 		s.resting = true
 		m.app.Reading(s.key, false)
+		m.app.Quit(s.key, coflow.Ingress)
 		m.quit(s)
 		return
 	}

@@ -208,6 +208,7 @@ func (m *machine) supply(s *source) {
 func (m *machine) sent(s *source, upTo coflow.Bytes) {
 	s.sent = upTo
 	if out := s.out; s.doomed && upTo == s.size {
+		m.app.Quit(s.key, coflow.Egress)
 		m.later(func() { m.core.Sender.Abort(m.local, out, "the task failed") })
 	} else if s.supplied < s.written && s.supplied-upTo < m.buffer()*3/4 {
 		m.needSupply = append(m.needSupply, s)

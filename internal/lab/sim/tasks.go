@@ -75,6 +75,7 @@ func (f fate) dies(taken coflow.Bytes, finished bool) bool {
 func (m *machine) killReader(s *sink) {
 	m.tellDriver(s.key, s.fate.retry)
 	m.deadReaders[s.key] = true
+	m.app.Quit(s.key, coflow.Ingress)
 	if s.fate.when == afterConfirmation {
 		m.core.Receiver.Confirm(m.local, s.in)
 	} else {
