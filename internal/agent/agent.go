@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
-	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/agent/receipt"
 	"github.com/shufflefair/shufflefair/internal/agent/turns"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -69,14 +68,11 @@ type Agent struct {
 	links        *peerLinks
 	acks         *acksWriter
 	revocation   revocation
-	entrances    entrances.List
 
 	// The loop's lock guards all that follows.
 	met       []*source // have heard of their readers since the last step
 	epochs    epochs
-	fences    entrances.FenceFile
-	fenceNote *entrances.FenceNote // It belongs to persistState.
-	directory heldDirectory
+	directory directory.View
 	sessions  map[*session]struct{}
 	offers    offers
 	listeners map[coflow.ID]*listener
@@ -135,7 +131,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.links = &peerLinks{
 		linkTable: newLinkTable(), handshakes: connlimit.NewHandshakes(strangersHandshakes), incarnation: incarnation,
 		loop: &a.loop, owner: a, node: node, dialer: o.Dial, warmLinks: o.WarmLinks, turns: turns.Queue{PerThread: handshakesPerThread},
-		directory: &a.directory.View, counts: &a.counts, peerLimiter: a.peerLimiter, log: a.log,
+		directory: &a.directory, counts: &a.counts, peerLimiter: a.peerLimiter, log: a.log,
 	}
 	a.limits = newLimits(connlimit.New(a.log))
 	saved, err := a.loadState()
@@ -160,7 +156,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	a.receipts = receipt.NewSigner(node.Trust.ReceiptSecret(), saved.Secrets)
-	a.directory = heldDirectory{View: directory.New(saved.Directory, node.Hosts)}
+	a.directory = directory.New(saved.Directory, node.Hosts)
 	if o.Trace != nil {
 		a.trace.To, o.Trace = o.Trace, &a.trace
 	}
@@ -185,7 +181,6 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 		a.log.Warn("keeping no copy of acknowledgements in memory, so only the disk has them", "error", noMemory)
 	}
 	a.restoreAcks(memory)
-	a.restoreFences(memory, saved.FencesBegan)
 	a.acks.copy.Rewrite()
 	a.beforeStep, a.afterStep = a.introduceReaders, a.acks.stepped
 	a.startInPlace()
@@ -221,7 +216,6 @@ func (a *Agent) Close() error {
 			a.inPlace.UpdateCounts()
 		}
 		a.trace.Flush()
-		a.fences.Close()
 		a.mu.Unlock()
 		a.acks.close()
 	}
@@ -268,11 +262,10 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 				a.node.Trust.HearLeadersClock(time.Unix(l.WallClock, 0), time.Duration(l.TicketLag)*time.Second)
 			}
 			a.setRevoked(false)
-			a.letObserverCatchUp()
 			a.lock()
 			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
+			a.countBeforeEnds(l)
 			a.core.Lease(a.now, l)
-			a.fences.Save(a.now)
 			a.acks.leasedAt = a.now
 			a.acks.successes.logged(l.SavedAcks)
 			a.stepAndUnlock()

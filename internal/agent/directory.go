@@ -2,7 +2,6 @@ package agent
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -10,12 +9,6 @@ import (
 )
 
 var errMoved = errors.New("the host has moved or left the cluster")
-
-// A heldDirectory is the newest that the agent has.
-type heldDirectory struct {
-	directory.View
-	outdatedAt coflow.Time // when a ticket first showed that there is a newer one, or 0
-}
 
 // Hosts lists the cluster's hosts. The slice is shared, and never changes.
 func (a *Agent) Hosts() []wire.HostEntry {
@@ -37,13 +30,10 @@ func (a *Agent) takeDirectory(received wire.Directory) {
 	d := directory.New(received, a.node.Hosts)
 	a.lock()
 	defer a.stepAndUnlock()
-	old := a.directory.View
-	a.directory = heldDirectory{View: d}
+	old := a.directory
+	a.directory = d
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)
-	if slices.ContainsFunc(old.All(), func(e wire.HostEntry) bool { return d.Host(e.Host).Name != e.Name }) {
-		a.core.Connections.HostHasLeft()
-	}
 	if !d.SameAccess(&old) {
 		a.core.Revoke(a.now, func(t coflow.Ticket) bool { return d.CheckAccess(t) != nil })
 	}

@@ -27,7 +27,7 @@
 //	sink.go       the receiving end of a flow; listener.go offers the flows that have no reader
 //	limits.go     what one tenant's clients may use up
 //	tunnels.go    the API for package tunnel; inplace.go is the one for package inplace
-//	evidence.go   what both tell the leader of connections; package entrances tells it which host takes them
+//	evidence.go   what both tell the leader of connections
 //
 //	peerlinks.go  the type that has all links, and what it may ask of the agent
 //	link.go       a link's life; frames.go reads its frames, and stripes.go spreads it over several connections

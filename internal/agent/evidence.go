@@ -2,135 +2,57 @@ package agent
 
 import (
 	"errors"
-	"path/filepath"
 	"strings"
 
-	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/stream"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// What an agent knows of connections lives only in its memory. It holds a coflow while a connection may yet be opened,
-// counts each that is open, and says of each that has ended badly whether bytes were lost or it cannot tell.
-// See journal/decisions/one-rule-for-completion.md.
+// This file is how tunnels and connections in place tell the core what they have open, and what they have lost.
+//
+// An agent proves nothing about connections: it needs no leader to open one, and what it knows of them lives only in its
+// memory. Only a job's word completes a coflow. See journal/decisions/no-host-proves-that-it-had-no-connection.md.
+//
+// The exported methods take the agent's lock.
 
-// Hold checks a ticket and keeps its coflow from completing until Release, since this host may yet open tunnels for it.
+var errStreamsOnly = errors.New("its coflow was registered for streams alone, and opens no connections: register it with entrances " +
+	"(Registration.Entrances in Go, --entrances on the command line), and seal it with received")
+
+// IsForStreams reports whether Hold has refused a ticket that opens no connections.
+func IsForStreams(err error) bool { return errors.Is(err, errStreamsOnly) }
+
+// Hold checks a ticket for a new connection or port, and keeps its coflow on this host until Release. It fails once the host
+// has heard of the coflow's seal.
 func (a *Agent) Hold(ticket string) (coflow.Ticket, error) {
 	return a.hold(ticket, (*host.Connections).Hold)
 }
 
-// HoldForOrder is Hold for a pool's order. A seal that has overtaken the order does not refuse it.
-func (a *Agent) HoldForOrder(ticket string) (coflow.Ticket, error) {
-	return a.hold(ticket, (*host.Connections).HoldForOrder)
+// HoldRunning is Hold for a connection to which a program may have written already. It fails only if the coflow was cut short.
+func (a *Agent) HoldRunning(ticket string) (coflow.Ticket, error) {
+	return a.hold(ticket, (*host.Connections).HoldRunning)
 }
-
-// AwaitOrder holds a coflow that an unread order names, until the result is called. The ticket is as for LoseOrder.
-func (a *Agent) AwaitOrder(t coflow.Ticket) (applied func()) {
-	a.lock()
-	defer a.stepAndUnlock()
-	if a.checkTenant(t) != nil || !a.core.Connections.AwaitOrder(a.now, t) {
-		return func() {}
-	}
-	return func() {
-		a.lock()
-		defer a.stepAndUnlock()
-		a.core.Connections.OrderApplied(a.now, t.Coflow)
-	}
-}
-
-// LoseOrder follows the refusal of a move, after which its program may have written. The ticket must be genuine, but may
-// have expired. One that has been revoked fails no coflow.
-func (a *Agent) LoseOrder(t coflow.Ticket, why error) {
-	a.lock()
-	defer a.stepAndUnlock()
-	if a.checkTenant(t) == nil {
-		a.core.Connections.LoseOrder(a.now, t, refusedMove+why.Error())
-	}
-}
-
-// DoubtOrder is LoseOrder for a move whose ticket cannot be verified. The proof is a genuine ticket of the pool's tenant.
-func (a *Agent) DoubtOrder(id coflow.ID, proof coflow.Ticket) {
-	a.lock()
-	defer a.stepAndUnlock()
-	if a.checkTenant(proof) == nil {
-		a.core.Connections.DoubtOrder(a.now, id, proof.Tenant)
-	}
-}
-
-const refusedMove = "the agent refused to move a pooled connection there: "
 
 func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (coflow.Ticket, error) {
 	t, err := a.checkTicket(ticket)
 	if err != nil {
 		return t, err
 	}
-	if err := a.confirmMembership(t); err != nil {
+	if err := a.CheckMembership(); err != nil {
 		return t, err
 	}
-	request, err := a.holdInCore(t, take)
-	if err != nil {
-		return t, err
+	if !t.OpensConnections() {
+		return t, errStreamsOnly
 	}
-	request.Ticket = ticket
-	if err := a.enter(t, request); err != nil {
-		a.Release(t.Coflow)
-		return t, NotEntered{err}
-	}
-	return t, nil
-}
-
-// enterTries bounds how often a leader is asked that is too busy to answer in time, and yet renews the lease.
-const enterTries = 4
-
-func (a *Agent) enter(t coflow.Ticket, r entrances.Request) error {
-	for try := 1; ; try++ {
-		err := a.entrances.Enter(a.ctx, a.Host(), t, r)
-		if !errors.Is(err, entrances.ErrNoLeader) || try == enterTries || !a.isLeased() {
-			return err
-		}
-	}
-}
-
-func (a *Agent) isLeased() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.core.Leased()
-}
-
-// NotEntered refuses a good ticket for want of the leader's consent, which a connection that is open already does not need.
-type NotEntered struct{ error }
-
-func (e NotEntered) Unwrap() error { return e.error }
-
-// AddEntrancesWith gives the agent its way to the leader.
-func (a *Agent) AddEntrancesWith(add entrances.Adder) { a.entrances.AddWith(add) }
-
-func (a *Agent) holdInCore(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) (r entrances.Request, _ error) {
 	a.lock()
 	defer a.stepAndUnlock()
 	if err := a.checkTenant(t); err != nil {
-		return r, err
+		return t, err
 	}
 	if err := take(a.core.Connections, a.now, t); err != nil {
-		return r, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
-	fences := &a.core.Connections.Fences
-	return entrances.Request{UnlessSealed: fences.MayLack(t), Fences: fences.Version()}, nil
-}
-
-// restoreFences takes a path from memoryPath, which may be empty.
-func (a *Agent) restoreFences(inMemory string, lastKept coflow.Arrival) {
-	note, noted := entrances.OpenFenceNote(filepath.Join(a.node.Paths.Data, fenceNoteName), a.log)
-	a.fences = entrances.FenceFile{Header: a.node.Trust.Lineage, Fences: &a.core.Connections.Fences, Log: a.log, Noted: noted}
-	if inMemory != "" {
-		a.fences.Path = inMemory + fencesSuffix
-	}
-	a.fences.Open(clock.Now(), a.startedAt, func(began coflow.Arrival) bool {
-		return lastKept == 0 || lastKept == began
-	})
-	a.fenceNote = note
+	return t, nil
 }
 
 // Release undoes Hold.
@@ -140,18 +62,6 @@ func (a *Agent) Release(id coflow.ID) {
 	a.core.Connections.Release(a.now, id)
 }
 
-// DelaySeals keeps this host from answering any seal with a lease that it has yet to take, until the result is called.
-func (a *Agent) DelaySeals() (release func()) {
-	a.lock()
-	defer a.unlock()
-	delay := a.core.Connections.DelaySeals()
-	return func() {
-		a.lock()
-		defer a.stepAndUnlock()
-		a.core.Connections.ResumeSeals(a.now, delay)
-	}
-}
-
 // A Doubt ends a connection that may have lost bytes, and is not known to have.
 type Doubt struct{ Why error }
 
@@ -159,8 +69,7 @@ func (d Doubt) Error() string { return d.Why.Error() }
 
 func (d Doubt) Unwrap() error { return d.Why }
 
-// A Connection is a tunnel, a binding or a port that this agent answers for at its entrance. Once it has begun, its coflow
-// completes only if it ends well.
+// A Connection is a tunnel, a binding or a port at its entrance. The leader is told that it is open, and how it has ended.
 type Connection struct {
 	agent   *Agent
 	ticket  coflow.Ticket
@@ -185,29 +94,28 @@ func (c *Connection) End(err error) {
 	a := c.agent
 	a.lock()
 	defer a.stepAndUnlock()
-	switch _, inDoubt := errors.AsType[Doubt](err); {
-	case err == nil || !c.counted.AtStake():
-	case inDoubt:
-		a.core.Connections.Doubt(a.now, c.ticket, err.Error())
-	default:
-		a.core.Connections.Lose(a.now, c.ticket, err.Error())
+	if err != nil && c.counted.AtStake() {
+		a.tallyBreak(c.ticket, err)
 	}
 	a.core.Connections.End(a.now, c.counted)
 }
 
-// BreakAtExit takes the error that has ended a tunnel from another host: a Doubt, or any other for a loss.
-func (a *Agent) BreakAtExit(t coflow.Ticket, entrance string, err error) {
-	outcome := coflow.Lost
-	if _, inDoubt := errors.AsType[Doubt](err); inDoubt {
-		outcome = coflow.InDoubt
-	}
+// Break is End for a connection that has not begun here: one at its exit, or one whose move was refused. The ticket must be
+// genuine, but may have expired. One that has been revoked fails no coflow.
+func (a *Agent) Break(t coflow.Ticket, err error) {
 	a.lock()
 	defer a.stepAndUnlock()
-	from, known := a.directory.Named(entrance)
-	if !known { // It has left the cluster.
-		from.Host = a.Host()
+	if t.OpensConnections() && a.checkTenant(t) == nil {
+		a.tallyBreak(t, err)
 	}
-	a.core.Connections.BreakAtExit(a.now, t, from.Host, outcome, err.Error())
+}
+
+func (a *Agent) tallyBreak(t coflow.Ticket, err error) {
+	if _, inDoubt := errors.AsType[Doubt](err); inDoubt {
+		a.core.Connections.Doubt(a.now, t, err.Error())
+	} else {
+		a.core.Connections.Lose(a.now, t, err.Error())
+	}
 }
 
 func isForward(header string) bool {
@@ -219,13 +127,5 @@ func isForward(header string) bool {
 func (a *Agent) loseUnsent(s *source, err error) {
 	if s.entered != nil && s.bytes.Len() > 0 {
 		a.later(func() { a.core.Connections.Lose(a.now, *s.entered, err.Error()) })
-	}
-}
-
-// loseUnsealed follows the failure of a flow to this host. A seal of flows alone resets the tunnels that are open, and
-// waits only for hosts that the leader has heard of. Their entrance may not be one.
-func (a *Agent) loseUnsealed(in *host.Inbound, err error) {
-	if errors.Is(err, host.ErrNotSealed) && isForward(in.Header) {
-		a.later(func() { a.core.Connections.LoseInbound(a.now, in, err) })
 	}
 }

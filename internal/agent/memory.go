@@ -13,7 +13,6 @@ import (
 	"syscall"
 
 	"github.com/shufflefair/shufflefair/internal/agent/acks"
-	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
@@ -24,8 +23,6 @@ const (
 	runtimeDir = "/run/shufflefair"
 	// acksSuffix ends the name of the copy of acknowledgements.
 	acksSuffix = ".acks"
-	// fencesSuffix ends that of the fences.
-	fencesSuffix = ".fences"
 	// homeSuffix ends that of package homes's directory.
 	homeSuffix = ".home"
 	// ownerSuffix ends that of a link beside it, which leads to its host's credentials.
@@ -97,7 +94,7 @@ func removeMemory(chosen func(credentials string) bool) (err error) {
 		if credentials, gone := os.Readlink(link); gone != nil || !chosen(credentials) {
 			continue
 		}
-		for _, suffix := range []string{acksSuffix, acksSuffix + acks.DraftSuffix, fencesSuffix, fencesSuffix + entrances.DraftSuffix, homeSuffix, ownerSuffix} {
+		for _, suffix := range []string{acksSuffix, acksSuffix + acks.DraftSuffix, homeSuffix, ownerSuffix} {
 			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, ownerSuffix)+suffix))
 		}
 	}

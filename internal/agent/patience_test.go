@@ -1,12 +1,8 @@
 package agent
 
 import (
-	"context"
 	"testing"
 	"time"
-
-	"github.com/shufflefair/shufflefair/internal/agent/entrances"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // V2. An agent that is seconds behind with its work still sends, and its peers' new connections must not fail.
@@ -31,30 +27,4 @@ func TestOnlyASilentAgentIsGivenUpOn(t *testing.T) {
 	if <-silent || !<-busy {
 		t.Error("the wait must end for the silent agent, and go on for the busy one")
 	}
-}
-
-func TestAnEntranceWaitsForABusyLeaderThatRenewsTheLease(t *testing.T) {
-	t.Parallel()
-	b := newTestbed(t, 1)
-	a := b.agents[0]
-	calls := 0
-	a.AddEntrancesWith(func(context.Context, entrances.Request) error {
-		calls++
-		if calls < 3 {
-			return entrances.ErrNoLeader
-		}
-		return nil
-	})
-	_, err := a.Hold(b.ticket)
-	b.expect(err, entrances.ErrNoLeader)
-
-	a.lock()
-	settings, capacity := a.core.Terms()
-	settings.Lease = time.Minute
-	a.core.Lease(a.now, &wire.Lease{
-		Host: a.Host(), Incarnation: a.links.incarnation, Fence: wire.Fence{Term: 1, Seq: 1}, Answers: a.now, Settings: settings, Capacity: capacity,
-	})
-	a.stepAndUnlock()
-	_, err = a.Hold(b.ticket)
-	b.expect(err, nil)
 }

@@ -22,8 +22,7 @@ type revocation struct {
 
 var errRevoked = fmt.Errorf("%w: this host has been removed from the cluster, or undone by a restore: have it join again", wire.Denied)
 
-// CheckMembership fails once the agent has been told that its host has left the cluster. No seal would ask it then what
-// became of a connection. It does not take the agent's lock.
+// CheckMembership fails once the agent has been told that its host has left the cluster. It does not take the agent's lock.
 func (a *Agent) CheckMembership() error {
 	if a.revocation.inForce.Load() {
 		return errRevoked

@@ -83,9 +83,9 @@ func (s *shell) ReceiveEnded(in *host.Inbound, err error) {
 	}
 }
 
-func (s *shell) Sealed(id coflow.ID, seal coflow.Seal) {
+func (s *shell) Sealed(id coflow.ID) {
 	if s.observer != nil {
-		s.observer.Sealed(id, seal)
+		s.observer.Sealed(id)
 	}
 }
 

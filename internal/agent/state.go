@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	stateName     = "agent.json"
-	fenceNoteName = "fenced.json"
-	statePeriod   = time.Second
+	stateName   = "agent.json"
+	statePeriod = time.Second
 	// stateFormat rises with any change but a new field. A file that names no format has this one.
 	stateFormat = 1
 )
@@ -26,17 +25,16 @@ const (
 // state is what an agent saves for its successor. With it the successor can find its peers and keep to the right floor
 // while there is no leader, and can check its predecessors' receipts.
 type state struct {
-	Format      int
-	Cluster     string
-	Host        coflow.Host
-	Configured  coflow.Rate // the capacity in the configuration at the time
-	Capacity    coflow.Rate
-	Settings    coflow.Settings
-	Version     wire.SetupVersion // of Capacity and Settings
-	Directory   wire.Directory
-	Overruled   uint64         // see epochs.overruled
-	FencesBegan coflow.Arrival // names the fences that the last agent kept
-	Secrets     []string       // for receipts, the newest first
+	Format     int
+	Cluster    string
+	Host       coflow.Host
+	Configured coflow.Rate // the capacity in the configuration at the time
+	Capacity   coflow.Rate
+	Settings   coflow.Settings
+	Version    wire.SetupVersion // of Capacity and Settings
+	Directory  wire.Directory
+	Overruled  uint64   // see epochs.overruled
+	Secrets    []string // for receipts, the newest first
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
@@ -44,7 +42,7 @@ func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, sta
 // Forget removes from a data directory what belongs to one host, so that the machine can become another.
 func Forget(dataDir string) error {
 	var err error
-	for _, name := range []string{stateName, acksName, fenceNoteName} {
+	for _, name := range []string{stateName, acksName} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dataDir, name)))
 	}
 	return err
@@ -105,11 +103,8 @@ func (a *Agent) persistState(saved state) {
 		current.Capacity = setup.Capacity
 		current.Version = setup.Version
 		current.Directory = a.directory.Directory
-		current.FencesBegan = a.core.Connections.Fences.Began()
 		current.Overruled = a.epochs.overruled
-		fenced := a.core.Connections.Fences.Added()
 		a.mu.Unlock()
-		a.fenceNote.Save(fenced, time.Now())
 		if reflect.DeepEqual(current, saved) {
 			continue
 		}

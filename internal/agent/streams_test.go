@@ -389,11 +389,10 @@ func (tunnelObserver) Unreachable(string, error)     {}
 func (tunnelObserver) HungUp(coflow.FlowKey, string) {}
 func (tunnelObserver) Revoked(error)                 {}
 func (tunnelObserver) Linked(string, uint64)         {}
-func (tunnelObserver) CatchUp()                      {}
 func (o tunnelObserver) Offered(_ coflow.FlowKey, from, header string, _ bool) {
 	o <- from + " " + header
 }
-func (tunnelObserver) Sealed(coflow.ID, coflow.Seal) {}
+func (tunnelObserver) Sealed(coflow.ID)              {}
 func (tunnelObserver) Ended(coflow.ID, coflow.State) {}
 
 func TestTunnelsCarryAHeaderToTheObserver(t *testing.T) {

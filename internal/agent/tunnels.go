@@ -17,7 +17,7 @@ type Observer interface {
 	// Offered tells of a tunnel's flow that has no reader. It should be received or refused.
 	// If hadReader is true, an earlier agent on this host may have dialled a server for the flow, or delivered some of its bytes.
 	Offered(key coflow.FlowKey, from, header string, hadReader bool)
-	Sealed(id coflow.ID, seal coflow.Seal)
+	Sealed(id coflow.ID)
 	Ended(id coflow.ID, state coflow.State)
 	// Unreachable tells of a host whose agent has refused a connection, or has not accepted one in time.
 	Unreachable(host string, why error)
@@ -27,10 +27,6 @@ type Observer interface {
 	Revoked(why error)
 	// Linked tells of each link that comes up. A host's incarnation changes when its agent restarts.
 	Linked(host string, incarnation uint64)
-	// CatchUp alone is called without the lock. It comes before each lease, and calls DelaySeals for the holds
-	// that programs have asked for by then, and that are yet to be taken. The answer to that lease can then prove to a seal
-	// that nothing is open.
-	CatchUp()
 }
 
 // Observe sets the one observer. Without one, tunnels are refused.
@@ -93,15 +89,6 @@ func (a *Agent) Refuse(key coflow.FlowKey, reason string) {
 func (a *Agent) refuse(key coflow.FlowKey, reason string) {
 	if in := a.offers[key.Coflow][key]; in != nil {
 		a.core.Receiver.Abort(a.now, in, reason)
-	}
-}
-
-func (a *Agent) letObserverCatchUp() {
-	a.mu.Lock()
-	observer := a.observer
-	a.mu.Unlock()
-	if observer != nil {
-		observer.CatchUp()
 	}
 }
 

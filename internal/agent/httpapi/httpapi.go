@@ -63,7 +63,6 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		s.Close()
 		return nil, err
 	}
-	a.AddEntrancesWith(s.addEntrance)
 	s.running.Go(func() { s.followCoordinators(a) })
 	s.home = homes.Start(s.ctx, a, n.Trust, s.client, log)
 	s.running.Go(s.home.Wait)

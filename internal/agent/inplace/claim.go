@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -76,7 +75,7 @@ type claimProgress struct {
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
 // then closed, and lasts until its bytes have been granted and read, or some are lost.
 //
-// The host on which a claim was made judges it, because the coflow waits for that host. It confirms its inbound flow
+// The host on which a claim was made judges it: that host tells the leader and the program how it has ended. It confirms its inbound flow
 // last of all, so the other host keeps the claim for as long as the judge may ask about it. Only the judge begins the
 // claim in its tally: once it has seen a good end, nothing that befalls the other host matters.
 type claim struct {
@@ -85,7 +84,7 @@ type claim struct {
 	ticket  coflow.Ticket
 	conn    *connection
 	closed  bool
-	holding bool // The claim keeps its coflow from completing, even while it has no flow.
+	holding bool // The claim keeps its coflow on this host, even while it has no flow.
 	counted *host.Connection
 	// endedThere says that the other host has heard of the coflow's end. If that was a failure, it has reset its own socket.
 	endedThere bool
@@ -129,7 +128,7 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 	ticket, refusal := s.agent.Hold(r.Ticket)
 	if refusal == nil {
 		defer s.agent.Release(ticket.Coflow)
-	} else if _, notEntered := errors.AsType[agent.NotEntered](refusal); !notEntered && !errors.Is(refusal, wire.NotSealed) {
+	} else if !errors.Is(refusal, wire.NotSealed) && !errors.Is(refusal, wire.CoflowEnded) {
 		return refusal
 	}
 	var cl *claim
@@ -138,9 +137,9 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 			cl, err = s.claim(r, ticket)
 			return err
 		}
-		// Neither a seal nor an outage refuses the repetition of a claim, since a refusal would close it.
+		// Neither a seal nor a completion refuses the repetition of a claim, since a refusal would close it.
 		cl = s.claimOf(r.Tuple, r.User)
-		if cl == nil || cl.ticket.Coflow != ticket.Coflow {
+		if cl == nil || cl.ticket.Coflow != ticket.Coflow || cl.wasCutShort() {
 			return refusal
 		}
 		return nil
@@ -268,7 +267,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
 	cl.Outbound = c.nextRuler()
 	s.index(cl)
-	cl.holding = s.locked.Core().Connections.Hold(s.locked.Now(), ticket) == nil // After a seal its flows hold the coflow.
+	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {
 		s.locked.Core().Coflows.NameSource(s.locked.Now(), ticket, t.Source)
 	}
@@ -343,6 +342,14 @@ func (cl *claim) name() claimName {
 // isJudged reports whether the fate of the claim's bytes matters. A standing coflow neither completes nor fails.
 func (cl *claim) isJudged() bool { return !cl.ticket.Coflow.Standing() }
 
+// coflowState is Unknown until this host has heard of the coflow's end.
+func (cl *claim) coflowState() coflow.State {
+	locked := cl.conn.service.locked
+	return locked.Core().Coflows.Watch(locked.Now(), cl.ticket)
+}
+
+func (cl *claim) wasCutShort() bool { return cl.coflowState().Ended() && !cl.coflowState().Finished() }
+
 func (cl *claim) isOf(user uint32) bool { return cl.Ours && cl.User == user }
 
 func (cl *claim) isAnswered() bool {
@@ -394,7 +401,7 @@ func (cl *claim) lose(n coflow.Bytes, fate string) {
 // reportAbort raises only a doubt if the other host has gone, or has no record of the claim.
 func (cl *claim) reportAbort(why error) {
 	_, refused := errors.AsType[refusal](why)
-	if s := cl.conn.service; refused && !errors.Is(why, errLoss) && !errors.Is(why, host.ErrNotSealed) || errors.Is(why, host.ErrPeerLost) {
+	if s := cl.conn.service; refused && !errors.Is(why, errLoss) || errors.Is(why, host.ErrPeerLost) {
 		s.locked.Core().Connections.Doubt(s.locked.Now(), cl.ticket, fmt.Sprintf("in place from %v: %v", cl.conn.Tuple, why))
 	} else {
 		cl.reportLoss(why)

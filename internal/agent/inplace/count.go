@@ -83,14 +83,26 @@ func (r *receiver) mark(st clamp.State) {
 func (s *Service) UpdateCounts() {
 	for _, c := range s.byNumber {
 		c.bill()
-		st := c.State()
 		for _, cl := range c.claims {
-			if cl.sender != nil {
-				cl.sender.mark(st, false)
-			}
-			if cl.receiver != nil {
-				cl.receiver.mark(st)
-			}
+			cl.updateCounts()
 		}
+	}
+}
+
+// Ending implements agent.InPlace.
+func (s *Service) Ending(id coflow.ID) {
+	for cl := range s.byCoflow[id] {
+		cl.conn.Refresh()
+		cl.updateCounts()
+	}
+}
+
+func (cl *claim) updateCounts() {
+	st := cl.conn.State()
+	if cl.sender != nil {
+		cl.sender.mark(st, false)
+	}
+	if cl.receiver != nil {
+		cl.receiver.mark(st)
 	}
 }

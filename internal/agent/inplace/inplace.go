@@ -407,13 +407,17 @@ func (s *Service) forget(c *connection) {
 }
 
 // Ended implements agent.InPlace. A coflow that is cancelled, fails or is forgotten resets its connections, as it does its tunnels.
+// One that has finished leaves them as they are.
 func (s *Service) Ended(id coflow.ID, state coflow.State) {
 	defer s.unsaveLoss(id)
+	if state.Finished() {
+		return
+	}
 	for cl := range s.byCoflow[id] {
 		switch {
 		case cl.closed:
 			cl.abort(nil)
-		case !state.Finished() && !cl.isUnclaimed():
+		case !cl.isUnclaimed():
 			cl.conn.mustReset = true
 			cl.abort(nil)
 		default:

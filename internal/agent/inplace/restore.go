@@ -44,7 +44,7 @@ func (cl *claim) saveLoss(reason string) {
 	const longest = 200
 	s := cl.conn.service
 	id := cl.ticket.Coflow
-	if !cl.isJudged() || s.lossNotes[id] != 0 || s.locked.Core().Coflows.Watch(s.locked.Now(), cl.ticket).Ended() {
+	if !cl.isJudged() || s.lossNotes[id] != 0 || cl.coflowState().Ended() {
 		return
 	}
 	s.lossNotes[id] = s.newNoteKey()

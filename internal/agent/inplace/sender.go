@@ -240,9 +240,9 @@ func (s *sender) failed(err error) {
 		cl.abort(refused)
 	case errors.Is(err, host.ErrCoflowEnded) && cl.isAnswered() && !cl.closed:
 		// The claim stays until this host hears how the coflow ended, which decides whether the connection is reset.
-	case !cl.isAnswered() && !cl.Reserved, errors.Is(err, host.ErrNotSealed), errors.Is(err, host.ErrCoflowEnded):
+	case !cl.isAnswered() && !cl.Reserved, errors.Is(err, host.ErrCoflowEnded):
 		cl.abort(err)
-	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged()): // Else the judge may yet come back and ask.
+	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged() || cl.coflowState().Finished()): // Else the judge may yet come back and ask.
 		cl.abort(err)
 	case cl.Reserved && !cl.closed && errors.Is(err, host.ErrPeerLost): // As in a tunnel. Its program would wait for a dead host for ever.
 		cl.conn.mustReset = true

@@ -17,7 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// An entrance is a local port that leads to one target. It holds its coflow open until it and its connections are over.
+// An entrance is a local port that leads to one target. It holds its coflow until it and its connections are over.
 type entrance struct {
 	*Service
 	request Request

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
-	"github.com/shufflefair/shufflefair/internal/agent/entrances"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -59,8 +58,8 @@ func WithCode(err error) *Error {
 		return &Error{CoflowClosed, err.Error()}
 	case errors.Is(err, wire.Denied):
 		return &Error{BadToken, err.Error()}
-	case errors.Is(err, agent.ErrMayHaveLeft), errors.Is(err, entrances.ErrNoLeader):
-		return &Error{NoCoordinator, err.Error()}
+	case agent.IsForStreams(err):
+		return &Error{BadRequest, err.Error()}
 	case errors.Is(err, wire.Overloaded):
 		return &Error{AgentFull, err.Error()}
 	}

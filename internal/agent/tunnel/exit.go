@@ -67,7 +67,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	}
 	defer place.release()
 	if h.verb != keep { // A pool's open has no client yet, and its bindings report for themselves.
-		defer func() { s.reportAtExit(ticket, from, err) }()
+		defer func() { s.reportAtExit(ticket, err) }()
 	}
 	dial := s.dialTarget(ctx, h.port, place.intake)
 	defer dial.close()
@@ -100,7 +100,7 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 		return cmp.Or(context.Cause(ctx), dial.err)
 	}
 	return splice(ctx, func(why error) {
-		s.reportFirst(ctx, ticket, from, why)
+		s.reportFirst(ctx, ticket, why)
 		cancel(why)
 	}, dial.target, in, back)
 }
@@ -248,14 +248,14 @@ func (k *pooledExit) awaitEnd() coflow.FlowID {
 
 // carry carries a binding to its end.
 func (k *pooledExit) carry(l *binding, ticket coflow.Ticket, in *stream.Reader, back *stream.Writer) {
-	l.beforeBreak = func(why error) { k.slot.service.reportFirst(k.ctx, ticket, k.from, why) }
+	l.beforeBreak = func(why error) { k.slot.service.reportFirst(k.ctx, ticket, why) }
 	err := k.carryBinding(l, func() (*stream.Reader, error) { return in, nil }, back)
 	// An entrance hangs up once it knows how its bindings have ended, and that can overtake its last acknowledgement. The
 	// binding then bears a later one's error, which is no reason to doubt it.
 	if err != nil && isCutOff(err) && context.Cause(k.ctx) == errHungUp {
 		return
 	}
-	k.slot.service.reportAtExit(ticket, k.from, err)
+	k.slot.service.reportAtExit(ticket, err)
 }
 
 var errHungUp = &Error{ClientFailed, closedByProgram}

@@ -71,19 +71,19 @@ func (c *pooled) mayBeWhole(l *binding) bool {
 
 // reportAtExit tells the leader of a connection that its server or a cut has broken. The entrance may never do that.
 // A cut proves no loss here, since the server can still read what it has been given.
-func (s *Service) reportAtExit(t coflow.Ticket, entrance string, err error) {
+func (s *Service) reportAtExit(t coflow.Ticket, err error) {
 	if err == nil {
 		return
 	}
 	if code := WithCode(err).Code; code == PeerUnreachable || code == TargetFailed {
-		s.agent.BreakAtExit(t, entrance, outcome(err, func() bool { return true }))
+		s.agent.Break(t, outcome(err, func() bool { return true }))
 	}
 }
 
 // reportFirst is reportAtExit for a server's failure that is about to end a connection's flows. Only those keep the coflow
 // waiting if the entrance has died, so the leader must hear of the loss no later than of their end.
-func (s *Service) reportFirst(connection context.Context, t coflow.Ticket, entrance string, err error) {
+func (s *Service) reportFirst(connection context.Context, t coflow.Ticket, err error) {
 	if connection.Err() == nil && WithCode(err).Code == TargetFailed {
-		s.reportAtExit(t, entrance, err)
+		s.reportAtExit(t, err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net"
 	"os"
 	"runtime"
@@ -40,15 +39,9 @@ type pool struct {
 	admitting     context.Context // ends when the agent hangs up
 	stopAdmitting context.CancelFunc
 
-	// The service's lookingAhead guards these.
-	lookedTo int64                           // The coflows that are named before this position are held.
-	opaqueTo int64                           // Looking ahead has given up on some order before this one.
-	named    map[coflow.Tenant]coflow.Ticket // tenants, and those that waiting orders may add
-
-	// Only the goroutine that applies orders changes these, and tenants only under the service's lock.
-	tenants    map[coflow.Tenant]coflow.Ticket // for each, the last with which the pool has opened a connection
-	badTickets map[[sha256.Size]byte]error
-	refusedFor map[[sha256.Size]byte]bool // those of them whose coflows have been told of a move
+	// Only the goroutine that applies orders uses these.
+	tenants    map[coflow.Tenant]bool // those for which the pool has opened a connection
+	badTickets map[[sha256.Size]byte]*badTicket
 
 	// The service's lock guards these. A pool with members is bounded by their quotas,
 	// and an empty pool by the connection limiter.
@@ -75,11 +68,9 @@ func (s *Service) ServePool(control *net.TCPConn, early []byte, owner Claimant, 
 	p := &pool{Service: s, control: control, owner: owner, limiterSlot: slot, members: map[uint64]*pooledEntrance{}}
 	p.events.write = p.writeEvents
 	p.claiming = make(chan struct{}, maxClaiming)
-	p.tenants, p.badTickets = map[coflow.Tenant]coflow.Ticket{}, map[[sha256.Size]byte]error{}
-	p.refusedFor = map[[sha256.Size]byte]bool{}
+	p.tenants, p.badTickets = map[coflow.Tenant]bool{}, map[[sha256.Size]byte]*badTicket{}
 	p.admitting, p.stopAdmitting = context.WithCancel(s.ctx)
-	p.orders = newOrderReader(p.control, early)
-	p.lookedTo, p.opaqueTo, p.named = math.MinInt64, math.MinInt64, map[coflow.Tenant]coflow.Ticket{}
+	p.orders = newOrderReader(p.control)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.spawn(func() { p.serve(io.MultiReader(bytes.NewReader(early), p.orders)) }) {
@@ -133,7 +124,7 @@ func (p *pool) applyAll(orders io.Reader) error {
 }
 
 // mayOutliveHangUp is false for a line that could only be refused, to an owner who no longer hears. The sockets can hold
-// megabytes of those, and the host's seals and the agent's stop wait for them. An escape could spell any order.
+// megabytes of those, and the agent's stop waits for them. An escape could spell any order.
 func mayOutliveHangUp(line []byte) bool {
 	return slices.ContainsFunc([]Op{OpMove, OpPark, OpClose, OpRelease, `\`}, func(op Op) bool { return bytes.Contains(line, []byte(op)) })
 }
@@ -274,15 +265,12 @@ func (p *pool) open(o Order) error {
 	if o.Port == 0 {
 		return errNoPort
 	}
-	if len(p.tenants) == 0 {
-		makeRoom(p.orders.raw, ordersRoom)
-	}
 	m := &pooledEntrance{pooled: pooled{orders: p.orders, onAbandon: make(chan struct{})}}
 	m.slot, err = p.reserve(ticket.Tenant, entering)
 	if err != nil {
 		return err
 	}
-	if _, err := p.agent.HoldForOrder(o.Ticket); err != nil {
+	if _, err := p.agent.Hold(o.Ticket); err != nil {
 		m.slot.release()
 		return p.count(err)
 	}
@@ -296,7 +284,7 @@ func (p *pool) open(o Order) error {
 	if err := p.agent.CheckMembership(); err != nil { // Revoked may have just missed this connection.
 		m.cancel(err)
 	}
-	p.tenants[ticket.Tenant] = ticket
+	p.tenants[ticket.Tenant] = true
 	p.limiterSlot.Release()
 	p.startBindingLocked(m, ticket, counted, nil, func(l *binding) (*flowPair, answer, error) { return p.dial(m, l, o, counted) })
 	p.serving.Go(func() {
@@ -325,7 +313,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 	}
 	ticket, err := p.checkOrder(o)
 	if err == nil {
-		_, err = p.agent.HoldForOrder(o.Ticket)
+		_, err = p.agent.HoldRunning(o.Ticket) // Its program waits for no answer, so a seal may have overtaken the order.
 	}
 	if err != nil {
 		p.refuseMove(o, err)
@@ -338,7 +326,7 @@ func (p *pool) move(m *pooledEntrance, o Order) error {
 		return nil
 	}
 	var waiting *budget.Claim
-	if _, own := p.tenants[ticket.Tenant]; own {
+	if p.tenants[ticket.Tenant] {
 		waiting, err = p.roomForMove(m, ticket.Tenant)
 	} else {
 		err = &Error{Stale, "the ticket is of a tenant for which this pool has opened no connection: open one with it"}

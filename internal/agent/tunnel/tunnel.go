@@ -69,8 +69,6 @@ type Service struct {
 	questions sync.Map // a question for each handle
 	dials     sync.Map // the *targetDial of each plain connection that leaves here, by its forward flow
 
-	lookingAhead sync.Mutex // lets only one pool at a time have a copy of its waiting orders; taken before all other locks
-
 	mu              sync.Mutex // taken under the agent's lock, so never held while calling the agent
 	entrances       map[coflow.ID]map[*entrance]bool
 	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow
@@ -191,12 +189,12 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 	}
 }
 
-func (s observer) Sealed(id coflow.ID, _ coflow.Seal) { s.closeEntrances(id, "sealed") }
+func (s observer) Sealed(id coflow.ID) { s.closeEntrances(id, "sealed") }
 
 func (s observer) Ended(id coflow.ID, state coflow.State) { s.closeEntrances(id, state.String()) }
 
 // Revoked closes every port, and resets every pooled connection. A program can write to those without the agent's answer,
-// and no seal would learn of that from this host.
+// and no leader would hear of a loss from this host.
 func (s observer) Revoked(why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

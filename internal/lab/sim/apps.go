@@ -407,7 +407,7 @@ func (m *machine) endSink(s *sink, err error) {
 }
 
 // Sealed implements host.Shell.
-func (m *machine) Sealed(coflow.ID, coflow.Seal) {}
+func (m *machine) Sealed(coflow.ID) {}
 
 // Ended implements host.Shell. The job's listener ends too, so it accepts none of those flows from a later agent.
 func (m *machine) Ended(id coflow.ID, _ coflow.State) {

@@ -35,8 +35,8 @@ func (m *machine) closeTunnel(s *source, err error) {
 
 // leaveTunnel does what an exit does once a connection is over.
 func (m *machine) leaveTunnel(in *host.Inbound, err error) {
-	if err != nil {
-		m.core.Connections.LoseInbound(m.local, in, err)
+	if err != nil && in.Arrived() > 0 {
+		m.core.Connections.Lose(m.local, m.tickets.of(in.Key.Coflow), err.Error())
 	}
 }
 

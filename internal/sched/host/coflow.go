@@ -30,7 +30,7 @@ type hostCoflow struct {
 	tally        tally.Coflow
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
-	untold       coflow.Bytes   // what a standing coflow has received since the last review
+	untold       coflow.Bytes   // what it has received since the last review, if no leader counts that
 	source       coflow.Source  // of an inferred coflow
 	busy         busyClock
 	progress
@@ -49,14 +49,12 @@ type hostCoflow struct {
 	seal  *coflow.Seal     // or nil
 	state coflow.State     // Unknown until it has ended
 
-	doubtedUntil  coflow.Time // see doubt.go; 0 if no flow has waited
-	sealedBehind  bool        // The seal came while orders were unread. See DelaySeals.
-	awaitedOrders int         // see AwaitOrder
+	doubtedUntil coflow.Time // see doubt.go; 0 if no flow has waited
 
 	endedAt      coflow.Time
-	activeAt     coflow.Time // when it ended or last took a late retry; for a standing coflow, when it was last in use
+	activeAt     coflow.Time // when it ended or last took a late flow; for a standing coflow, when it was last in use
 	endAnnounced bool        // Shell.Ended has been called
-	outlived     bool        // A retry has gone on after its completion, under this agent or an earlier one.
+	outlived     bool        // A retry or a connection has gone on after it had finished, under this agent or an earlier one.
 }
 
 // A portCoflow is one coflow's state on one of the host's ports.
@@ -80,16 +78,16 @@ func (c *hostCoflow) hearTenant(tenant coflow.Tenant) {
 
 func (c *hostCoflow) endError() error { return fmt.Errorf("%w: it is %v", ErrCoflowEnded, c.state) }
 
-// allows reports whether the coflow's seal, if it has one, admits a flow.
+// allows reports whether the coflow's seal, if it has one, admits a flow. No seal cuts off a connection.
 func (c *hostCoflow) allows(id coflow.FlowID) bool {
-	return c.seal == nil || c.seal.Flows.Has(id) || c.seal.Tunnels && id >= coflow.FirstTunnelFlow
+	return c.seal == nil || c.seal.Flows.Has(id) || id >= coflow.FirstTunnelFlow
 }
 
-// takeRetry lets a later attempt into a coflow that is complete. A task can die after its reader has acknowledged a
+// takeLate lets a later attempt, or the flow of a connection that still runs, into a coflow that has finished. A task can die after its reader has acknowledged a
 // flow, and the coflow can complete before the job has noticed. The task's successor must still get its bytes.
 // Only the leader knows for how long the coflow is kept, and it is asked again once the retries here have paused for linger.
-func (c *hostCoflow) takeRetry(now coflow.Time, key coflow.FlowKey) bool {
-	if !c.state.Finished() || key.Attempt == 0 {
+func (c *hostCoflow) takeLate(now coflow.Time, key coflow.FlowKey) bool {
+	if !c.state.Finished() || key.Attempt == 0 && key.Flow < coflow.FirstTunnelFlow {
 		return false
 	}
 	c.activeAt = now

@@ -12,7 +12,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
 	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
-	"github.com/shufflefair/shufflefair/internal/sched/host/tally"
 	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
@@ -30,7 +29,6 @@ type Coflows struct {
 	// This is what remains of forgotten coflows.
 	closed        outcome.Coflows
 	oldDeliveries outcome.Deliveries // also those that an earlier agent has saved
-	pastTallies   tally.Past
 
 	gates [2]*gate.Gate // by side
 	terms *lease.Terms
@@ -180,15 +178,15 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 		if c.burst != nil {
 			cs.reviewInferred(now, c)
 		}
+		cs.noteUsage(c)
 		if c.id.Standing() {
-			cs.noteUsage(c)
 			return cs.forgetStanding(now, c)
 		}
 		if !c.state.Ended() {
 			return false
 		}
 		empty := closeEnded(now, c)
-		if !empty || now < c.activeAt+linger {
+		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger {
 			return false
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)
@@ -225,15 +223,22 @@ func (cs *Coflows) outcomes(yield func(coflow.Tenant, *outcome.Cache) bool) {
 	}
 }
 
-// standingApplication is what the bytes of a tenant's standing coflow count as.
-const standingApplication = "(standing)"
+// The bytes that no leader counts are billed to their tenant under these names.
+const (
+	standingApplication = "(standing)"
+	lateApplication     = "(after its coflow)"
+)
 
-// noteUsage follows a review of a coflow that no leader counts.
+// noteUsage bills what a coflow has received since the last review, unless a leader counts that.
 func (cs *Coflows) noteUsage(c *hostCoflow) {
 	if c.untold == 0 {
 		return
 	}
-	cs.usage.AddUsed(c.ticket.Tenant, standingApplication, c.untold)
+	application := lateApplication
+	if c.id.Standing() {
+		application = standingApplication
+	}
+	cs.usage.AddUsed(c.ticket.Tenant, application, c.untold)
 	c.untold = 0
 }
 
@@ -257,5 +262,4 @@ func (cs *Coflows) forgetAll() {
 	clear(cs.byID)
 	cs.oldDeliveries = outcome.Deliveries{}
 	cs.closed = outcome.Coflows{}
-	cs.pastTallies.Forget()
 }

@@ -6,55 +6,51 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
-	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
 	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
-	"github.com/shufflefair/shufflefair/internal/sched/host/tally"
 )
 
 // talliesPerReport keeps a report far below what the leader will read, also when all links have broken at once.
 const talliesPerReport = 1 << 14
 
-// Connections keeps a coflow from completing while this host may still take, or still has, connections for it. How they
-// ended goes into the coflow's tally (package tally), and from there to the leader.
+// Connections tells the leader, unasked, which coflows have connections open on this host, and which have lost bytes in one.
+// How they ended goes into the coflow's tally (package tally). None of that completes a coflow: only its job's word does.
+//
+// So a coflow may finish while it has connections here, even some that the leader has yet to hear of. Those go on as before,
+// and the host keeps the coflow until the last hold on it is released. Only a coflow that is cut short ends its connections.
 type Connections struct {
-	Fences Fences
-
-	queued      []*hostCoflow // those whose tallies belong in the next reports
-	unread      tally.Unread  // see DelaySeals
-	refused     tally.Refused
+	queued      []*hostCoflow     // those whose tallies belong in the next reports
 	formerHolds map[coflow.ID]int // holds on coflows of earlier lives that have not been released
 
-	// These are for wire.Report.HadConnections.
-	tallied                      outcome.Recent[struct{}]
-	talliedRevived, sawHostLeave bool
-
 	coflows *Coflows
-	terms   *lease.Terms
 	timer   *pace.Timer
 }
 
-// Hold says that this host takes tunnels for a coflow, which then cannot complete until Release.
+// Hold says that this host is about to open a connection for a coflow, or a port that takes some. It fails once the host has
+// heard of the coflow's seal or end. Release must follow.
 func (cn *Connections) Hold(now coflow.Time, t coflow.Ticket) error {
+	if c := cn.coflows.byID[t.Coflow]; c != nil && !t.Life.Differs(cn.coflows.life) {
+		if c.state.Ended() {
+			return fmt.Errorf("coflow %d: %w", c.id, c.endError())
+		} else if c.seal != nil {
+			return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
+		}
+	}
+	return cn.HoldRunning(now, t)
+}
+
+// HoldRunning is Hold for a connection to which a program may have written already. It fails only if the coflow was cut short.
+func (cn *Connections) HoldRunning(now coflow.Time, t coflow.Ticket) error {
 	if err := cn.coflows.Admit(t.Coflow, t.Tenant); err != nil {
 		return err
 	}
 	c := cn.coflows.forTicket(now, t)
-	switch {
-	case c.state.Ended():
+	if c.state.Ended() && !c.state.Finished() {
 		return fmt.Errorf("coflow %d: %w", c.id, c.endError())
-	case cn.isFenced(c):
-		return fmt.Errorf("coflow %d takes no more tunnels: %w", c.id, ErrNotSealed)
 	}
 	c.holds++
 	cn.coflows.noteRankChanged(now, c)
 	return nil
-}
-
-func (cn *Connections) isFenced(c *hostCoflow) bool {
-	_, fenced := cn.Fences.all.Find(c.id)
-	return fenced || c.seal != nil
 }
 
 // Release undoes one Hold.
@@ -87,10 +83,9 @@ func (cn *Connections) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 	return c.seal != nil && c.seal.AcceptBroken || c.state.Ended()
 }
 
-// reportIfOver reports at once that a coflow with tunnels has nothing left here, since its completion may wait for
-// that.
+// reportIfOver reports at once that a coflow with tunnels has nothing left here, since its ending may wait for that.
 func (cn *Connections) reportIfOver(now coflow.Time, c *hostCoflow) {
-	if c.holds == 0 && c.awaited() == 0 {
+	if c.holds == 0 && c.awaited() == 0 && !c.state.Ended() {
 		cn.timer.ReportUrgently(now)
 	}
 }
@@ -120,7 +115,7 @@ func (cn *Connections) Open(now coflow.Time, t coflow.Ticket) *Connection {
 	return &Connection{coflow: cn.coflows.forTicket(now, t)}
 }
 
-// Begin says that a program may write to a connection from now on. Its coflow waits for End.
+// Begin says that a program may write to a connection from now on. The leader is told so until End.
 func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	c := conn.coflow
 	if conn.stage != connectionOpened || !c.keepsTally() {
@@ -147,41 +142,21 @@ func (cn *Connections) End(now coflow.Time, conn *Connection) {
 
 // Lose says that one of a coflow's connections has ended with bytes unread.
 func (cn *Connections) Lose(now coflow.Time, t coflow.Ticket, cause string) {
-	cn.worsen(now, cn.coflows.forTicket(now, t), coflow.Lost, cause)
+	cn.worsen(now, t, coflow.Lost, cause)
 }
 
 // Doubt says that one of a coflow's connections may have ended with bytes unread, and that this agent cannot tell.
 func (cn *Connections) Doubt(now coflow.Time, t coflow.Ticket, cause string) {
-	cn.worsen(now, cn.coflows.forTicket(now, t), coflow.InDoubt, cause)
+	cn.worsen(now, t, coflow.InDoubt, cause)
 }
 
-// BreakAtExit says how a tunnel from another host has ended here, since its entrance may not live to tell.
-func (cn *Connections) BreakAtExit(now coflow.Time, t coflow.Ticket, entrance coflow.Host, outcome coflow.Outcome, cause string) {
-	c := cn.coflows.forTicket(now, t)
-	if !c.keepsTally() {
+// worsen may go beyond the bound of Coflows.Admit, since a move that this bound has refused is a loss too. It does so only
+// up to twice the pool. From there on, each tenant still has its reserve.
+func (cn *Connections) worsen(now coflow.Time, t coflow.Ticket, to coflow.Outcome, cause string) {
+	if len(cn.coflows.all) >= 2*coflowsPool && cn.coflows.Admit(t.Coflow, t.Tenant) != nil {
 		return
 	}
-	news := c.tally.WorsenAtExit(c.id, entrance, outcome, cause)
-	if news {
-		cn.queueTally(c)
-		cn.timer.ReportUrgently(now)
-	}
-}
-
-// LoseInbound follows the failure of a tunnel's flow to this host. Bytes that have arrived prove a loss, even if the
-// entrance has died without a word.
-func (cn *Connections) LoseInbound(now coflow.Time, in *Inbound, err error) {
-	if in.Key.Flow >= coflow.FirstTunnelFlow && in.offset > 0 {
-		cn.worsen(now, in.coflow, coflow.Lost, err.Error())
-	}
-}
-
-func (cn *Connections) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome, cause string) {
-	if !c.keepsTally() {
-		return
-	}
-	news := c.tally.Worsen(to, cause)
-	if news {
+	if c := cn.coflows.forTicket(now, t); c.keepsTally() && c.tally.Worsen(to, cause) {
 		cn.queueTally(c)
 		cn.timer.ReportUrgently(now)
 	}
@@ -190,33 +165,21 @@ func (cn *Connections) worsen(now coflow.Time, c *hostCoflow, to coflow.Outcome,
 func (cn *Connections) queueTally(c *hostCoflow) {
 	if !c.tallyQueued {
 		c.tallyQueued = true
-		cn.tallied.Put(c.id, struct{}{})
 		cn.queued = append(cn.queued, c)
 	}
-}
-
-// fill puts into a report what is due, and returns whether some tallies did not fit.
-func (cn *Connections) fill(r *wire.Report, rates *quota.Buckets) (more bool) {
-	r.RefusedMoves = cn.refused.Take(r.Full)
-	r.HadConnections = cn.talliedRevived || cn.sawHostLeave
-	r.Unread = cn.unread.Oldest()
-	r.Tallies, more = cn.takeTallies(r.Full, rates)
-	return more
 }
 
 // takeTallies returns the tallies that are due, and whether some did not fit one report. For a full report all are due.
 func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []wire.CoflowTally, more bool) {
 	if full {
 		for _, c := range cn.coflows.all {
-			due := c.tally.Repeat()
-			if due {
+			if c.tally.IsUsed() {
 				cn.queueTally(c)
 			}
 		}
 	}
-	tallies = cn.coflows.pastTallies.Take()
 	cn.queued = slices.DeleteFunc(cn.queued, func(c *hostCoflow) bool {
-		routine := !full && c.tally.IsRoutine()
+		routine := !full && c.tally.IsClean()
 		switch {
 		case c.state.Ended():
 		case routine && c.told.waits: // The row says Held meanwhile.
@@ -226,7 +189,7 @@ func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []w
 			cn.coflows.noteChanged(c)
 			return false
 		default:
-			tallies = c.tally.Report(tallies, c.id, c.ticket.Turnover)
+			tallies = append(tallies, c.tally.Report(c.id))
 			cn.coflows.noteChanged(c)
 			if routine {
 				rates.SpendRows(c.ticket.Tenant, 1)
@@ -238,29 +201,8 @@ func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []w
 	return tallies, more
 }
 
-// HostHasLeft says that the cluster has lost a host, and with it what that knew of its connections.
-func (cn *Connections) HostHasLeft() { cn.sawHostLeave = true }
-
-// hear takes a lease, and the fence of the one before it.
-func (cn *Connections) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
-	if l.Fence.Epoch != previous.Epoch {
-		cn.talliedRevived = false
-		due := cn.coflows.pastTallies.Repeat()
-		if due {
-			cn.timer.ReportBy(now)
-		}
-	}
-	cn.Fences.hear(l, cn.unread.Any())
-	cn.talliedRevived = cn.talliedRevived || slices.ContainsFunc(l.Revived, cn.tallied.MayHave)
-	if l.Prompt && !cn.unread.Any() { // A delay's end brings a report, and an earlier one would only bring another prompt.
-		cn.timer.ReportUrgently(now)
-	}
-}
-
 // forgetLife comes before the coflows of that life are forgotten.
 func (cn *Connections) forgetLife() {
-	cn.refused = tally.Refused{}
-	cn.Fences.forget()
 	for _, c := range cn.coflows.all {
 		if c.holds > 0 {
 			cn.formerHolds[c.id] += c.holds

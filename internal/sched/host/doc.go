@@ -21,6 +21,7 @@
 //
 //   - Receiver.Confirm says that a reader has taken a stream's last byte. Acks keeps that acknowledgement.
 //   - Connections keeps a tally of the connections that are open, and of the worst way in which one has ended.
+//     That can delay an ending, or make it a failure. Only the job's word makes it a completion.
 //
 // The verdict comes back in a lease, and Host.endCoflow acts on it.
 //
@@ -54,7 +55,7 @@
 //	hostPort         keeping one gate in step with its flows (port.go)
 //	window           fitting its windows to RTTs and queues (window.go)
 //
-//	Connections      tallies and holds (connections.go), pools' orders (pools.go)
+//	Connections      tallies and holds (connections.go)
 //	Acks             delivered flows and retries (acks.go), and what the next agent takes over (saved.go)
 //	Counts           attained service (counts.go)
 //	Coflows          the table of coflows (coflows.go), and their ranks (gossip.go, inferred.go)

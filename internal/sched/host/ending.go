@@ -10,6 +10,10 @@ import (
 
 // This file has what ends flows on both ports at once, or on either.
 
+// closingTime is how long a connection may go on after its coflow has finished before the next agent must know of that. Most are
+// over in a round trip, and no leader forgets a coflow so soon.
+const closingTime = time.Second
+
 // endCoflow takes the leader's word that a coflow has ended.
 func (h *Host) endCoflow(now coflow.Time, c *hostCoflow, state coflow.State) {
 	wasOpen := c.open() > 0
@@ -17,11 +21,13 @@ func (h *Host) endCoflow(now coflow.Time, c *hostCoflow, state coflow.State) {
 	if c.state == coflow.Forgotten && c.outlived {
 		c.state = coflow.Complete
 	}
-	h.Coflows.pastTallies.Keep(&c.tally, c.id, c.state)
 	c.endedAt = now
 	c.activeAt = now
 	c.terms.Rates = [2]coflow.Rate{}
 	h.Coflows.reviewSoon(now)
+	if c.state.Finished() && c.seal == nil { // The seal's own entry has ended it. Shell.Ended waits for the flows that go on.
+		h.shell.Sealed(c.id)
+	}
 	h.closeEnded(now, c)
 	h.reporter.beginFinalCount(c, wasOpen)
 }
@@ -37,6 +43,9 @@ func (h *Host) closeEnded(now coflow.Time, c *hostCoflow) bool {
 			return !outlives
 		})
 	}
+	if c.state.Finished() && c.holds > 0 && now >= c.endedAt+closingTime {
+		h.Acks.noteOutlived(c)
+	}
 	empty := c.ports[coflow.Egress].Open == 0 && !c.receiving()
 	if empty && !c.endAnnounced {
 		c.endAnnounced = true
@@ -45,18 +54,21 @@ func (h *Host) closeEnded(now coflow.Time, c *hostCoflow) bool {
 	return empty
 }
 
-// outlivesCoflow reports whether a flow goes on although its coflow has ended. Only a retry's receiver gives it up.
+// outlivesCoflow reports whether a flow goes on although its coflow has ended. In one that has finished, only the receiver of a
+// stream whose other end never comes gives it up.
 func (h *Host) outlivesCoflow(now coflow.Time, f *flow) bool {
-	retry := f.coflow.state.Finished() && f.Key.Attempt > 0
-	if in, receiving := f.gated.Owner.(*Inbound); receiving {
+	if !f.coflow.state.Finished() {
+		return false
+	}
+	if in, receiving := f.gated.Owner.(*Inbound); receiving && f.Key.Flow < coflow.FirstTunnelFlow {
 		patience := linger
 		if in.phase == senderExpected {
 			patience = h.config.PeerTimeout
 		}
 		// A sender that is lost has its own time-out, also if it was lost with an earlier agent.
-		return retry && (in.hasReader() && (in.opened() || in.lostAt != coflow.Never) || now < f.coflow.activeAt+patience)
+		return in.hasReader() && (in.opened() || in.lostAt != coflow.Never) || f.Key.Attempt > 0 && now < f.coflow.activeAt+patience
 	}
-	return retry || h.Sender.awaitsDone(now, f.gated.Owner.(*Outbound))
+	return true
 }
 
 // failFlows fails the chosen ones among a coflow's flows.

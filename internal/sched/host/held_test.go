@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // The first attempt goes from host 0 to host 1, and no leader hears of the retry.
@@ -51,28 +49,6 @@ func TestNoRetryNeedsALeader(t *testing.T) {
 	}
 }
 
-// VB7.
-func TestAFenceHoldsForACoflowThatTheHostHasNeverSeen(t *testing.T) {
-	s := newTestNet(t, 1)
-	a := s.hosts[0]
-	delay := a.Connections.DelaySeals()
-	a.lease(func(l *wire.Lease) { l.Fenced = []coflow.ID{ticket.Coflow} })
-	if err := a.Connections.HoldForOrder(s.now, ticket); err != nil {
-		t.Errorf("an order from before the seal got %v", err)
-	}
-	if err := a.Connections.Hold(s.now, ticket); !errors.Is(err, ErrNotSealed) {
-		t.Errorf("a new tunnel got %v", err)
-	}
-	a.Connections.ResumeSeals(s.now, delay)
-	if err := a.Connections.HoldForOrder(s.now, ticket); !errors.Is(err, ErrNotSealed) {
-		t.Errorf("a later order got %v", err)
-	}
-	a.lease(func(l *wire.Lease) { l.Fence.Epoch++ })
-	if err := a.Connections.Hold(s.now, ticket); err != nil {
-		t.Errorf("after a restore that has undone the seal, a tunnel got %v", err)
-	}
-}
-
 // RC3.
 func TestARetryThatWasGivenUpDoesNotRunOn(t *testing.T) {
 	s := newTestNet(t, 1)
@@ -97,53 +73,6 @@ func TestASecondWriterThatGivesUpFailsNoRetry(t *testing.T) {
 	s.run(time.Second)
 	if got := s.hosts[2].acks(); len(got) != 1 || !got[0].Unproved {
 		t.Errorf("the leader was told %+v", got)
-	}
-}
-
-// VB13.
-func TestAFenceOutlivesItsAgent(t *testing.T) {
-	s := newTestNet(t, 1)
-	a := s.hosts[0]
-	a.lease(func(l *wire.Lease) { l.Fence.Epoch, l.Fenced = 5, []coflow.ID{ticket.Coflow} })
-	s.run(time.Second)
-	saved := a.Connections.Fences.Save()
-	a.start()
-	a.Connections.Fences.Restore(saved)
-	for range 2 {
-		if a.Connections.Hold(s.now, ticket) == nil {
-			t.Error("the next agent takes a tunnel for which no seal will wait")
-		}
-		a.lease(func(l *wire.Lease) { l.Fence.Epoch = 5 })
-	}
-}
-
-// The ticket is from before a reboot, which has set the host's clock back.
-func TestAHostWhoseClockIsBehindTakesNoOldTicketForNew(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "VB13", Symptom: "asks nobody"}) {
-		return
-	}
-	var fences Fences
-	fences.Restore(SavedFences{Began: 1000})
-	if !fences.MayLack(coflow.Ticket{Coflow: 1, Arrival: 2000}) {
-		t.Error("the agent asks nobody whether the coflow is sealed")
-	}
-}
-
-// D230.
-func TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore(t *testing.T) {
-	s := newTestNet(t, 1)
-	a := s.hosts[0]
-	conn := a.Connections.Open(s.now, ticket)
-	a.Connections.Begin(s.now, conn)
-	a.Connections.End(s.now, conn)
-	s.endCoflow(coflow.Complete)
-	s.run(2 * linger)
-	for _, revived := range []coflow.ID{ticket.Coflow + 1, ticket.Coflow} {
-		a.lease(func(l *wire.Lease) { l.Fence.Epoch, l.Revived = 1, []coflow.ID{revived} })
-		s.run(time.Second)
-		if had := a.reports[len(a.reports)-1].HadConnections; had != (revived == ticket.Coflow) {
-			t.Errorf("of coflow %d the host says that it had connections: %v", revived, had)
-		}
 	}
 }
 

@@ -62,8 +62,8 @@ type Shell interface {
 	// Report sends r to the leader, or drops it if there is none.
 	Report(r *wire.Report)
 	// Sealed tells whoever holds the coflow to stop taking tunnels for it.
-	Sealed(id coflow.ID, seal coflow.Seal)
-	// Ended says that a coflow has ended, once all of its flows on this host have. A late retry may still follow.
+	Sealed(id coflow.ID)
+	// Ended says that a coflow has ended, once all of its flows on this host have. In one that has finished, more may follow.
 	Ended(id coflow.ID, state coflow.State)
 }
 
@@ -134,7 +134,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 
 	h.Counts = &Counts{keeper: counts.New(c.Host, c.Incarnation, c.MaxMarks), coflows: h.Coflows}
 	h.Acks = &Acks{self: c.Host, logs: acklog.New(c.Host, c.MaxFinished), counts: h.Counts, coflows: h.Coflows, timer: h.timer}
-	h.Connections = &Connections{formerHolds: map[coflow.ID]int{}, coflows: h.Coflows, terms: h.terms, timer: h.timer}
+	h.Connections = &Connections{formerHolds: map[coflow.ID]int{}, coflows: h.Coflows, timer: h.timer}
 	h.reporter = &reporter{
 		full: true, connections: h.Connections, acks: h.Acks, counts: h.Counts,
 		coflows: h.Coflows, usage: &h.usage, terms: h.terms, timer: h.timer,

@@ -111,7 +111,7 @@ func (a *testHost) Ask(in *Inbound)                       { a.asked = append(a.a
 func (a *testHost) Offered(*Inbound)                      {}
 func (a *testHost) Finished(in *Inbound, _ coflow.Bytes)  { a.finished = append(a.finished, in) }
 func (a *testHost) ReceiveEnded(in *Inbound, err error)   { a.ends[in.Key] = err }
-func (a *testHost) Sealed(coflow.ID, coflow.Seal)         {}
+func (a *testHost) Sealed(coflow.ID)                      {}
 func (a *testHost) Ended(coflow.ID, coflow.State)         { a.endings++ }
 
 func (s *testNet) run(span time.Duration) {

@@ -23,7 +23,7 @@ func TestASenderThatDiedWithAFlowsDoneLearnsOfItAfterTheCoflowCompletes(t *testi
 		{"its client comes back first", first, false, false, nil},
 		{"the leader's word comes first", first, true, false, nil},
 		{"another attempt was the one delivered", undelivered, true, false, ErrCoflowEnded},
-		{"the receiver never answers", first, true, true, ErrCoflowEnded},
+		{"the receiver never answers", first, true, true, ErrPeerLost},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newTestNet(t, 2)

@@ -27,7 +27,6 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 		return
 	}
 	h.reporter.hear(now, l, previous)
-	h.Connections.hear(now, l, previous)
 	h.net.paths.Uplink.Hear(l)
 	h.applyNews(now, l)
 	h.Sender.settleDoubts(now, l, h.reporter.isAnsweredBy(l))
@@ -49,10 +48,9 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	}
 	for _, s := range l.Sealed {
 		if c := h.Coflows.byID[s.Coflow]; c != nil && c.seal == nil {
-			c.sealedBehind = h.Connections.unread.Any()
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
-			h.shell.Sealed(c.id, *c.seal)
+			h.shell.Sealed(c.id)
 		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.
 			c.seal.AcceptBroken = true
 		}

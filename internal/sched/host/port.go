@@ -136,7 +136,7 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	pc.Largest = max(pc.Largest, f.offset)
 	p.moved += n
-	if f.side == coflow.Ingress && f.Key.Coflow.Standing() && !f.Key.Coflow.Inferred() { // See Host.Bill.
+	if f.side == coflow.Ingress && !f.coflow.isCounted() && !f.Key.Coflow.Inferred() { // See Host.Bill.
 		f.coflow.untold += n
 	}
 	if f.crossesUplink() {

@@ -167,7 +167,7 @@ func (r *Receiver) admit(now coflow.Time, c *hostCoflow, key coflow.FlowKey) err
 	switch earlier, _ := c.ports[coflow.Ingress].outcomes.Find(key); {
 	case earlier.Err != nil:
 		return fmt.Errorf("%v: %w", key, earlier.Err)
-	case c.state.Ended() && !c.takeRetry(now, key):
+	case c.state.Ended() && !c.takeLate(now, key):
 		return fmt.Errorf("%v: %w", key, c.endError())
 	}
 	if _, delivered := r.coflows.oldDeliveries.Find(key); delivered {

@@ -48,7 +48,8 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	r.Crowded = rp.counts.keeper.IsCrowded(rp.coflows.flows)
 	withCounts := rp.timer.Begin(now, jitter)
 	rp.quota.Begin(now)
-	moreTallies := rp.connections.fill(r, &rp.quota)
+	var moreTallies bool
+	r.Tallies, moreTallies = rp.connections.takeTallies(r.Full, &rp.quota)
 	if r.Full {
 		rp.repeatAll(now)
 	}

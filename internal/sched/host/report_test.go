@@ -336,20 +336,30 @@ func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) 
 	}
 }
 
-func TestAHostReportsAtOnceWhenAskedAndWhenItsLastHoldEnds(t *testing.T) {
+func TestAHostReportsItsConnectionsAtOnceAndUnasked(t *testing.T) {
 	s := newTestNet(t, 1)
 	a := s.hosts[0]
-	_ = a.Connections.Hold(s.now, ticket)
+	cn := a.Connections
+	_ = cn.Hold(s.now, ticket)
+	conn := cn.Open(s.now, ticket)
 	s.run(time.Millisecond)
-	for _, event := range []func(){
-		func() { a.lease(func(l *wire.Lease) { l.Prompt = true }) },
-		func() { a.Connections.Release(s.now, ticket.Coflow) },
+	for _, step := range []struct {
+		event   func()
+		open    bool
+		outcome coflow.Outcome
+	}{
+		{func() { cn.Begin(s.now, conn) }, true, coflow.Clean},
+		{func() { cn.Lose(s.now, ticket, "it was reset") }, true, coflow.Lost},
+		{func() { cn.End(s.now, conn); cn.Release(s.now, ticket.Coflow) }, false, coflow.Lost},
 	} {
 		a.reports = nil
-		event()
+		step.event()
 		s.run(time.Millisecond)
-		if len(a.reports) != 1 {
-			t.Errorf("%d reports followed", len(a.reports))
+		if len(a.reports) != 1 || len(a.reports[0].Tallies) != 1 {
+			t.Fatalf("the reports %+v followed", a.reports)
+		}
+		if told := a.reports[0].Tallies[0]; told.Open != step.open || told.Outcome != step.outcome {
+			t.Errorf("the host has told %+v, want it open: %v, and %v", told, step.open, step.outcome)
 		}
 	}
 }

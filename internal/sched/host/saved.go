@@ -16,7 +16,7 @@ import (
 type SavedAcks struct {
 	Ticket coflow.Ticket
 	Logs   [2][]byte
-	// Complete says that a retry has outlived the coflow's completion. The leader may forget the coflow before that retry
+	// Complete says that a retry or a connection has outlived the coflow. The leader may forget the coflow before that
 	// ends, and then cannot tell the next agent whether it was complete or cancelled.
 	Complete bool
 }
@@ -48,7 +48,7 @@ func (a *Acks) TakeNew() (news []SavedAcks) {
 	return news
 }
 
-// noteOutlived has it saved that a retry goes on in a complete coflow.
+// noteOutlived has it saved that a retry or a connection goes on in a coflow that has finished.
 func (a *Acks) noteOutlived(c *hostCoflow) {
 	if c.ticketed && !c.outlived {
 		c.outlived = true

@@ -7,16 +7,12 @@ const maxCoflows = 50_000
 
 // Recent holds a value for each of the coflows that were put last. The zero value is empty.
 type Recent[V any] struct {
-	newer, older  map[coflow.ID]V
-	forgottenUpTo coflow.ID
+	newer, older map[coflow.ID]V
 }
 
 // Put may forget the older half.
 func (r *Recent[V]) Put(id coflow.ID, value V) {
 	if r.newer == nil || len(r.newer) >= maxCoflows {
-		for id := range r.older {
-			r.forgottenUpTo = max(r.forgottenUpTo, id)
-		}
 		r.newer, r.older = map[coflow.ID]V{}, r.newer
 	}
 	r.newer[id] = value
@@ -29,26 +25,6 @@ func (r *Recent[V]) Find(id coflow.ID) (value V, known bool) {
 		value, known = r.older[id]
 	}
 	return value, known
-}
-
-// IDs yields the older half first.
-func (r *Recent[V]) IDs(yield func(coflow.ID) bool) {
-	for _, half := range []map[coflow.ID]V{r.older, r.newer} {
-		for id := range half {
-			if !yield(id) {
-				return
-			}
-		}
-	}
-}
-
-// ForgottenUpTo is the highest ID that has made way for others.
-func (r *Recent[V]) ForgottenUpTo() coflow.ID { return r.forgottenUpTo }
-
-// MayHave reports whether a coflow was put, or may have been and is forgotten.
-func (r *Recent[V]) MayHave(id coflow.ID) bool {
-	_, known := r.Find(id)
-	return known || id <= r.forgottenUpTo
 }
 
 // Coflows remembers those that a host has forgotten and that did not complete, since their tickets outlast them. The

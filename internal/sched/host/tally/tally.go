@@ -1,14 +1,12 @@
-// Package tally keeps what a host knows of how its coflows' connections have ended.
+// Package tally keeps what a host knows of one coflow's connections: how many are open, and the worst way in which one has ended.
 //
-// No seal names a coflow's connections, and a program that has written and closed hears nothing more of its bytes. So an
-// agent keeps a tally for each coflow, of the connections that it answers for: tunnels at their entrance, and connections
-// in place where they were claimed. The tally is only in memory. Package verdict says what the leader makes of it.
+// A program that has written and closed hears nothing more of its bytes, so a loss must reach its job through the leader.
+// The tally is only in memory, and proves nothing about connections that it lacks. Package verdict says what the leader makes of it.
 package tally
 
 import (
 	"cmp"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -17,16 +15,9 @@ import (
 
 // A Coflow is one coflow's tally on this host.
 type Coflow struct {
-	own    coflow.Tally
-	open   int  // connections that have begun, and not ended
-	used   bool // There is something to tell of its own connections.
-	atExit []exit
-}
-
-// An exit has the worst outcome of the tunnels that have come here from one entrance.
-type exit struct {
-	wire.CoflowTally
-	reported bool
+	own  coflow.Tally
+	open int  // connections that have begun, and not ended
+	used bool // There is something to tell.
 }
 
 // Begin counts a connection to which a program may write from now on.
@@ -56,21 +47,6 @@ func (c *Coflow) Worsen(to coflow.Outcome, cause string) (news bool) {
 	return true
 }
 
-// WorsenAtExit is Worsen for a tunnel from another host.
-func (c *Coflow) WorsenAtExit(id coflow.ID, entrance coflow.Host, to coflow.Outcome, cause string) (news bool) {
-	i := slices.IndexFunc(c.atExit, func(e exit) bool { return e.Entrance == entrance })
-	if i < 0 {
-		i = len(c.atExit)
-		c.atExit = append(c.atExit, exit{CoflowTally: wire.CoflowTally{Coflow: id, AtExit: true, Entrance: entrance}})
-	}
-	e := &c.atExit[i]
-	if to <= e.Outcome {
-		return false
-	}
-	e.Outcome, e.Cause, e.reported = to, causeForJob(cause), false
-	return true
-}
-
 // flowNames matches what errors say of a connection's flows, whose numbers mean nothing to a job.
 var flowNames = regexp.MustCompile(`coflow \d+ flow \d+ attempt \d+: (the flow was aborted by its \w+: )?`)
 
@@ -79,28 +55,10 @@ func causeForJob(cause string) string {
 	return cmp.Or(strings.ToValidUTF8(cause[:min(len(cause), coflow.MaxCause)], ""), "no reason was given")
 }
 
-// Repeat has the whole tally reported again. It returns whether there is anything to tell.
-func (c *Coflow) Repeat() (due bool) {
-	for i := range c.atExit {
-		c.atExit[i].reported = false
-	}
-	return c.used || len(c.atExit) > 0
-}
+// IsUsed reports whether there is anything to tell.
+func (c *Coflow) IsUsed() bool { return c.used }
 
-// IsRoutine reports whether Report has no bad news.
-func (c *Coflow) IsRoutine() bool {
-	return c.IsClean() && !slices.ContainsFunc(c.atExit, func(e exit) bool { return !e.reported })
-}
-
-// Report appends what the leader has yet to hear.
-func (c *Coflow) Report(tallies []wire.CoflowTally, id coflow.ID, turnover uint32) []wire.CoflowTally {
-	if c.used {
-		tallies = append(tallies, wire.CoflowTally{Coflow: id, Tally: c.own, Open: c.open > 0, Turnover: turnover})
-	}
-	for i := range c.atExit {
-		if e := &c.atExit[i]; !e.reported {
-			tallies, e.reported = append(tallies, e.CoflowTally), true
-		}
-	}
-	return tallies
+// Report returns the whole tally.
+func (c *Coflow) Report(id coflow.ID) wire.CoflowTally {
+	return wire.CoflowTally{Coflow: id, Tally: c.own, Open: c.open > 0}
 }

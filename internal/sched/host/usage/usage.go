@@ -53,7 +53,8 @@ func (b *Book) TakeShares() (gains []wire.Share) {
 	return gains
 }
 
-// AddUsed counts bytes that an application has moved in a standing or an inferred coflow, which no leader counts.
+// AddUsed counts bytes that an application has moved in a standing or an inferred coflow, or after its coflow's end.
+// No leader counts those.
 func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes) {
 	isSame := func(u wire.Used) bool { return u.Tenant == tenant && u.Application == application }
 	if len(b.used) >= maxApplications && !slices.ContainsFunc(b.used, isSame) {
