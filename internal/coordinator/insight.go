@@ -108,7 +108,7 @@ func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 	}
 	if e.Coflow.State.Ended() {
 		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { // The planner may have yet to hear of the end.
-			e.NetworkTime = cmp.Or(t.monitoring.networkTimeOf(id), p.NetworkTime(id))
+			e.NetworkTime = cmp.Or(t.monitoring.spent.of(id), p.NetworkTime(id))
 		})
 	}
 	return err

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,51 +15,27 @@ import (
 // viewsPerLock is how many hosts or coflows are copied under one hold of a lock, which then lasts some tens of microseconds.
 const viewsPerLock = 64
 
-// keptNetworkTimes is for at least how many ended coflows an explanation can say where their time went.
-const keptNetworkTimes = 1 << 17
-
 // monitoring is what a term keeps for the dashboard, the metrics and explanations.
 type monitoring struct {
 	summary atomic.Pointer[survey.Summary]
 	history atomic.Pointer[[]survey.Sample]
 
-	// These are guarded by the planner's lock.
-	ended        []coflow.ID                       // since the last summary
-	networkTimes [2]map[coflow.ID]plan.NetworkTime // of the coflows that have ended lately, and of those before them
+	spent networkTimes
 
 	counting  sync.Mutex
 	active    []plan.CoflowView
 	countedAt coflow.Time
 }
 
-// noteEnd runs under the planner's lock.
-func (m *monitoring) noteEnd(id coflow.ID, spent plan.NetworkTime) {
-	m.ended = append(m.ended, id)
-	if m.networkTimes[0] == nil || len(m.networkTimes[0]) == keptNetworkTimes {
-		m.networkTimes = [2]map[coflow.ID]plan.NetworkTime{{}, m.networkTimes[0]}
-	}
-	m.networkTimes[0][id] = spent
-}
-
-// networkTimeOf runs under the planner's lock. It returns the zero value for a coflow whose end it has not seen.
-func (m *monitoring) networkTimeOf(id coflow.ID) plan.NetworkTime {
-	return cmp.Or(m.networkTimes[0][id], m.networkTimes[1][id])
-}
-
-// takeEnded returns the coflows that have ended since its last call.
+// takeEnded returns each coflow that has ended once.
 func (t *term) takeEnded() (ended []survey.Ended) {
-	var ids []coflow.ID
-	t.inspectPlanner(func(*plan.Planner, coflow.Time) { ids, t.monitoring.ended = t.monitoring.ended, nil })
-	for some := range slices.Chunk(t.coflowsByID(registry.Caller{Admin: true}, ids), viewsPerLock) {
-		t.inspectPlanner(func(*plan.Planner, coflow.Time) {
-			for _, cf := range some {
-				ended = append(ended, survey.Ended{Coflow: cf, Waited: t.monitoring.networkTimeOf(cf.ID).Waited()})
-			}
-		})
+	spent := &t.monitoring.spent
+	for _, cf := range t.coflowsByID(registry.Caller{Admin: true}, spent.takeSettled()) {
+		ended = append(ended, survey.Ended{Coflow: cf, Spent: spent.of(cf.ID)})
 	}
 	for _, cf := range t.inferrer.review() {
 		t.recorder.recordInferred(cf)
-		ended = append(ended, survey.Ended{Coflow: asRegistered(cf), Waited: cf.NetworkTime().Waited()})
+		ended = append(ended, survey.Ended{Coflow: asRegistered(cf), Spent: cf.NetworkTime()})
 	}
 	return ended
 }

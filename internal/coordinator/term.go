@@ -289,7 +289,7 @@ func (t *term) take(now coflow.Time, turn plan.Turn) {
 	t.planner.Take(now, turn)
 	for i := range turn.Changes {
 		if c := &turn.Changes[i]; c.Kind == plan.End {
-			t.monitoring.noteEnd(c.Coflow, c.Spent)
+			t.monitoring.spent.noteEnd(c.Coflow, c.Spent)
 		}
 	}
 }
@@ -338,6 +338,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	t.saved.unexpected.Load().hear(reports)
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
+	t.monitoring.spent.record(reports)
 	t.usage.record(reports)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()

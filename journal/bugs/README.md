@@ -429,6 +429,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [`report` ignored declared racks (OG3)](clients/report-ignored-racks.md)
 - 2027-01-09 [OG6: The commands that `dev` prints broke at a space](clients/printed-commands-broke-at-a-space.md)
 - 2027-01-09 [OG7: `compare` refused a report with a byte order mark](clients/compare-refused-a-byte-order-mark.md)
+- 2027-01-09 [The dashboard misled about Spark's stages](clients/the-dashboard-misled-about-spark.md)
 
 ## Streams and files
 

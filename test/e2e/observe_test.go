@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/whatif"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // One flow runs through every change. The ports are so slow that any machine can carry several times as much.
@@ -150,4 +152,35 @@ func TestReportSaysThatANewLeaderHasANewRecord(t *testing.T) {
 	if r.Tenants["ann"].Coflows != 0 {
 		t.Errorf("the report has a coflow from before its record: %+v", r)
 	}
+}
+
+func TestTheRecordSaysWhichBytesHaveCrossedAnUplink(t *testing.T) {
+	t.Parallel()
+	s := newSiteOf(t, 1)
+	for _, command := range []string{"host set h0 h1 --rack a", "host set h2 --rack b", "rack set a --uplink 10Mbps", "rack set b --uplink 10Mbps", "settings --mode observe"} {
+		s.admin(t, command)
+	}
+	eventually(t, func() error { // The agents may not have heard of their racks yet.
+		s.deliver(t, "ann", 0, 1, 30*coflow.KB)
+		s.deliver(t, "ann", 0, 2, 20*coflow.KB)
+		var got []string
+		eventually(t, func() error {
+			record, err := s.Admin.Admin().ListTraffic(t.Context(), &apiv1.ListTrafficRequest{})
+			check(t, err)
+			got = nil
+			for _, c := range record.Coflows[max(len(record.Coflows)-2, 0):] {
+				for _, p := range slices.Concat(c.Senders, c.Receivers) {
+					got = append(got, fmt.Sprint(p.CrossedBytes, " of ", p.Bytes))
+				}
+			}
+			if len(got) != 4 {
+				return fmt.Errorf("the record has the ports %q", got)
+			}
+			return nil
+		})
+		if strings.Join(got, ", ") != "0 of 30000, 0 of 30000, 20000 of 20000, 20000 of 20000" {
+			return fmt.Errorf("the ports have crossed with %q", got)
+		}
+		return nil
+	})
 }

@@ -185,8 +185,8 @@ func TestWhatIsBlamed(t *testing.T) {
 		}, "ADMISSION", "ads has 2 active coflows, which is its limit"},
 		"complete": {func(s *scene) {
 			s.Coflow.State = coflow.Complete
-			s.Coflow.Busiest = 125 * coflow.MB
-			s.Coflow.EndedAt = 3 * time.Second
+			s.NetworkTime = plan.NetworkTime{Alone: time.Second, Busy: 3 * time.Second}
+			s.Coflow.EndedAt = time.Minute
 		}, "NONE", "a slowdown of 3.0 on ports of 1 Gbps"},
 	} {
 		s := newScene()

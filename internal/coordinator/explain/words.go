@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -44,9 +45,8 @@ func (e *Evidence) ended() string {
 	if waited := (c.AdmittedAt - c.RegisteredAt).Round(time.Millisecond); waited > 0 {
 		text += fmt.Sprintf(" Of that, it waited %v to be admitted.", waited)
 	}
-	if slowdown := e.Summary.Slowdown(c, e.Setup.Settings.Scale); slowdown > 0 {
-		text += fmt.Sprintf(" Its busiest port carried %s, which makes that a slowdown of %.1f on ports of %s, counting any time that the job itself took.",
-			c.Busiest.Rounded(), slowdown, speed(e.Summary.Capacity))
+	if slowdown := e.Summary.Slowdown(survey.Ended{Coflow: c, Spent: e.NetworkTime}, e.Setup.Settings.Scale); slowdown > 0 {
+		text += fmt.Sprintf(" Its waits make a slowdown of %.1f on ports of %s, leaving out the time that the job itself took.", slowdown, speed(e.Summary.Capacity))
 	}
 	return text
 }

@@ -90,7 +90,7 @@ type Round struct {
 // An Ended is a coflow that has ended, and for how long it waited for the network.
 type Ended struct {
 	registry.Coflow
-	Waited time.Duration
+	Spent plan.NetworkTime
 }
 
 // Summarize returns the round's summary, and the completions that are new in it.
@@ -115,7 +115,7 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 	}
 	for _, c := range r.Ended {
 		took := max(c.EndedAt-c.RegisteredAt, 0)
-		gained.add(c.Tenant, Share{Took: took, Waited: min(c.Waited, took)})
+		gained.add(c.Tenant, Share{Took: took, Waited: min(c.Spent.Waited(), took)})
 	}
 	p.Shares = s.window.Add(r.Now, gained)
 	for _, shares := range []Shares{s.last.Totals, gained} {
@@ -126,7 +126,7 @@ func (s *Survey) Summarize(r Round) (*Summary, []Completion) {
 
 	var fresh []Completion
 	for _, c := range r.Ended {
-		if slowdown := p.Slowdown(c.Coflow, r.Scale); slowdown > 0 && c.State == coflow.Complete {
+		if slowdown := p.Slowdown(c, r.Scale); slowdown > 0 && c.State == coflow.Complete {
 			fresh = append(fresh, Completion{c.ID, c.Tenant, r.Now - (r.Wall - c.EndedAt), c.Service, float64(c.Service)*r.Scale <= float64(small), slowdown})
 		}
 	}
@@ -153,14 +153,15 @@ func (was reading) next(view plan.HostView) reading {
 	return now
 }
 
-// Slowdown is a complete coflow's time, divided by what its busiest port would take on a typical host. It is 0 if no
-// host is live.
-func (p *Summary) Slowdown(c registry.Coflow, scale float64) float64 {
-	if p.Capacity == 0 {
+// Slowdown is by what factor waiting for admission and for the network has stretched the time that a coflow's busiest port
+// takes alone. The job's own time is left out: an engine's stage mostly computes. It is 0 if no host has reported the coflow.
+func (p *Summary) Slowdown(c Ended, scale float64) float64 {
+	if p.Capacity == 0 || c.Spent.Alone == 0 {
 		return 0
 	}
-	ideal := max(float64(c.Busiest), float64(unit)/scale) / float64(p.Capacity)
-	return max(c.EndedAt-c.RegisteredAt, 1).Seconds() / ideal
+	ideal := max(c.Spent.Alone.Seconds(), float64(unit)/scale/float64(p.Capacity))
+	waited := min(max(c.AdmittedAt-c.RegisteredAt, 0)+c.Spent.Waited(), max(c.EndedAt-c.RegisteredAt, 0))
+	return 1 + waited.Seconds()/ideal
 }
 
 // Completions returns the completions that a caller may see, oldest first.

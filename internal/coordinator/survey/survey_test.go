@@ -21,7 +21,7 @@ func draw(s *Survey, now coflow.Time, host plan.HostView, completed ...registry.
 	round := Round{Now: now, Wall: now, Scale: 1e4, Hosts: []plan.HostView{host}}
 	for _, c := range completed {
 		c.State = coflow.Complete
-		round.Ended = append(round.Ended, Ended{Coflow: c})
+		round.Ended = append(round.Ended, Ended{Coflow: c, Spent: plan.NetworkTime{Alone: coflow.Rate(1000).Time(c.Busiest), Busy: c.EndedAt}})
 	}
 	p, _ := s.Summarize(round)
 	return p
@@ -71,7 +71,7 @@ func TestCompletionsAreKeptForAMinuteAndForTheirOwners(t *testing.T) {
 	s := New(0)
 	host := heard(0, 1, 0)
 	draw(s, 4*time.Second, host,
-		registry.Coflow{ID: 1, Tenant: 1, Service: 10, Busiest: 10, EndedAt: 3 * time.Second}, // the unit takes 1 s
+		registry.Coflow{ID: 1, Tenant: 1, Service: 1000, Busiest: 1000, EndedAt: 3 * time.Second}, // the unit takes 1 s
 		registry.Coflow{ID: 2, Tenant: 2, Service: 1e6, Busiest: 2000, EndedAt: 4 * time.Second})
 	p := draw(s, 63*time.Second, host)
 	all := p.Completions(registry.Caller{Admin: true})
@@ -121,4 +121,18 @@ func BenchmarkARound(b *testing.B) {
 	}
 	b.ReportMetric(float64(copying.Microseconds())/float64(b.N), "µs-locked/op")
 	b.ReportMetric(float64(drawing.Microseconds())/float64(b.N), "µs-drawing/op")
+}
+
+func TestASlowdownLeavesOutTheJobsOwnTime(t *testing.T) {
+	p := &Summary{Capacity: 1000} // At this scale the unit takes 1 s.
+	for want, c := range map[float64]Ended{
+		0: {Coflow: registry.Coflow{EndedAt: time.Minute}},
+		1: {Coflow: registry.Coflow{EndedAt: time.Minute}, Spent: plan.NetworkTime{Alone: time.Millisecond, Busy: time.Millisecond}},
+		2: {Coflow: registry.Coflow{EndedAt: time.Minute}, Spent: plan.NetworkTime{Alone: 5 * time.Second, Busy: 10 * time.Second}},
+		4: {Coflow: registry.Coflow{AdmittedAt: 3 * time.Second, EndedAt: time.Minute}, Spent: plan.NetworkTime{Alone: time.Millisecond}},
+	} {
+		if got := p.Slowdown(c, 1e4); got != want {
+			t.Errorf("%+v gives %g, want %g", c.Spent, got, want)
+		}
+	}
 }

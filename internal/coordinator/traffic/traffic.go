@@ -79,8 +79,13 @@ func NewLog(now coflow.Time) *Log {
 
 // Add takes in a report.
 func (l *Log) Add(now coflow.Time, r *wire.Report) {
-	for i := range r.Coflows {
-		reported := &r.Coflows[i]
+	l.addRows(now, r, r.Coflows)
+	l.addRows(now, r, r.LastRows)
+}
+
+func (l *Log) addRows(now coflow.Time, r *wire.Report, rows []wire.HostCoflow) {
+	for i := range rows {
+		reported := &rows[i]
 		f := l.hear(now, reported.Coflow)
 		if f == nil {
 			continue

@@ -27,6 +27,8 @@ type Report struct {
 	Unread Fence
 	// MoreAcks lists the tenants of which some acknowledgements, watermarks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
+	// LastRows are of ended coflows that have moved here since their last row. They are only for people to see, and are not repeated.
+	LastRows []HostCoflow
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
 	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,

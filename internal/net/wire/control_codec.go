@@ -17,6 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
+	r.LastRows = nil
 	r.Used, r.Delays, r.UnsavedAcks = nil, nil, nil
 	return decode(src, r, (*Report).walk)
 }
@@ -54,6 +55,7 @@ func (r *Report) walk(f *fields) {
 	integer(f, 82, &r.UsedNumber)
 	boolean(f, 83, &r.HostReturned)
 	integer(f, 84, &r.UsedBy)
+	rows(f, 89, &r.LastRows, (*HostCoflow).pack, (*HostCoflow).unpack)
 	list(f, 90, &r.Bursts, (*Burst).walk)
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)

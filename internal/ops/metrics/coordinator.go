@@ -32,7 +32,7 @@ func NewCoordinator(o *coordinator.Options) *Coordinator {
 
 	slowdowns := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    prefix + "slowdown",
-		Help:    "A coflow's time from registration to completion, over what its busiest port, or 10 MB, takes alone. Small is up to 1 GB.",
+		Help:    "One plus a complete coflow's waits for admission and for the network, over what its busiest port, or 10 MB, takes alone. Small is up to 1 GB.",
 		Buckets: []float64{1, 1.25, 1.5, 2, 3, 4, 6, 8, 12, 16, 32, 64, 256, 1024},
 	}, []string{"size"})
 	bySmall := map[bool]prometheus.Observer{true: slowdowns.WithLabelValues("small"), false: slowdowns.WithLabelValues("large")}

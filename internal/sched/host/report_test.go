@@ -363,3 +363,21 @@ func TestAHostReportsItsConnectionsAtOnceAndUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestACoflowThatEndsBeforeItsFirstRowGetsALastOne(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.run(Heartbeat)
+	receiver := s.hosts[1]
+	s.flow(first, 0, 1, 10*coflow.KB, coflow.GB)
+	s.run(5 * ms)
+	receiver.reports = nil
+	receiver.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: first.Coflow, State: coflow.Complete}} })
+	s.run(3 * Heartbeat)
+	var rows []wire.HostCoflow
+	for _, r := range receiver.reports {
+		rows = append(rows, r.LastRows...)
+	}
+	if len(rows) != 1 || rows[0].Coflow != first.Coflow || rows[0].Ports[coflow.Ingress].Bytes != 10*coflow.KB {
+		t.Errorf("the last rows are %+v", rows)
+	}
+}

@@ -18,6 +18,7 @@ import (
 type toldRow struct {
 	open, held bool
 	bytes      coflow.Bytes // through both ports
+	isLast     bool         // The coflow has ended.
 	waits      bool         // The coflow has not had its turn since.
 }
 
@@ -41,6 +42,7 @@ func (rp *reporter) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 		switch tenant := c.ticket.Tenant; {
 		case c.id.Standing():
 		case c.state.Ended():
+			c.tellLastRow(now, r)
 			r.Marks = rp.counts.keeper.AppendSums(r.Marks, &c.counts, r.Full, true)
 		case paced && !rp.quota.AllowsRows(tenant):
 			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
@@ -98,4 +100,11 @@ func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	}
 	r.Coflows = append(r.Coflows, row)
 	c.told = toldRow{open: c.awaited() > 0, held: held, bytes: c.portBytes()}
+}
+
+func (c *hostCoflow) tellLastRow(now coflow.Time, r *wire.Report) {
+	if !c.told.isLast && c.portBytes() != c.told.bytes {
+		r.LastRows = append(r.LastRows, wire.HostCoflow{Coflow: c.id, Ports: c.reportedPorts(now)})
+	}
+	c.told.isLast = true
 }

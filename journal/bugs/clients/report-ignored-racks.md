@@ -14,7 +14,9 @@
 The report notes both.
 
 **A regression of this fix (OJ5).** The record has only ports' totals. Another tester showed that the made-up flows of rack-local jobs crossed the uplinks, for a prediction of 14 times slower.
-Flows are now paired within each rack first. That case now predicts 1.2 s, not 6.4, and takes 0.9. So OG3 is still open for a coflow that crosses both ways: its record is the same as a rack-local one's. A fix needs agents to report what crossed.
-`TestFlowsWithinRacksAreNotPlayedThroughUplinks` shows OJ5, and `TestFlowsThatCrossUplinksBothWaysArePlayedThroughThem` is expected to fail.
+Pairing flows within each rack first made that case predict 1.2 s, not 6.4, where it takes 0.9. But a coflow that crosses both ways then had the same record as a rack-local one, and was played in 250 ms for 1,000.
 
-**Test.** `TestAFlowIsPlayedThroughTheUplinksThatItCrossed`.
+**The rest.** No guess from ports' totals can tell those two apart, so each row of a report now says how many of its bytes have crossed. The column is zero, and costs nothing, where no rack is declared.
+A port's other bytes are paired within its rack. What is left is paired across racks, by the swap that already kept a host from sending to itself. On four generated workloads of 32 hosts, each uplink then carries exactly the real bytes.
+
+**Tests.** `TestAFlowIsPlayedThroughTheUplinksThatItCrossed`, `TestFlowsWithinRacksAreNotPlayedThroughUplinks`, `TestFlowsThatCrossUplinksBothWaysArePlayedThroughThem`, `TestMadeUpFlowsLoadEveryUplinkAsTheRealOnesDid`, and on real processes `TestTheRecordSaysWhichBytesHaveCrossedAnUplink`.

@@ -3085,7 +3085,7 @@ type ObservedPort struct {
 	Flows uint32                 `protobuf:"varint,3,opt,name=flows,proto3" json:"flows,omitempty"`
 	// When the leader first heard that the coflow had bytes to move there.
 	FirstAt int64 `protobuf:"varint,4,opt,name=first_at,json=firstAt,proto3" json:"first_at,omitempty"`
-	// Flows that were unfinished at its last report. An agent says no more once it hears that the coflow has ended.
+	// Flows that were unfinished at its last report.
 	OpenFlows uint32 `protobuf:"varint,5,opt,name=open_flows,json=openFlows,proto3" json:"open_flows,omitempty"`
 	// Of a receiver, in nanoseconds: for how long its programs were ready, and only the network held the coflow back.
 	Busy int64 `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`

@@ -1283,7 +1283,7 @@ type Completion struct {
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	SecondsAgo float64                `protobuf:"fixed64,2,opt,name=seconds_ago,json=secondsAgo,proto3" json:"seconds_ago,omitempty"`
 	Bytes      float64                `protobuf:"fixed64,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// The time from its registration to its end, over the time that its busiest port, or 10 MB, would take alone.
+	// One plus its waits for admission and for the network, over the time that its busiest port, or 10 MB, would take alone.
 	Slowdown float64 `protobuf:"fixed64,4,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// At most 1 GB.
 	Small         bool `protobuf:"varint,5,opt,name=small,proto3" json:"small,omitempty"`
