@@ -208,9 +208,6 @@ func (p *peerLinks) read(l *link) error {
 		if err != nil {
 			return err
 		}
-		if f.Kind.IsIgnored() {
-			return nil
-		}
 		p.lock()
 		defer p.unlock()
 		if err := l.ctx.Err(); err != nil {

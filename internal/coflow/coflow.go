@@ -164,7 +164,7 @@ type Ticket struct {
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
 	Token     uint64 // in a standing ticket, the fingerprint of the token that asked for it; otherwise 0
-	Epoch     uint64 // in a JWT's standing ticket, that in which it was signed; otherwise 0, as it is under protocol 12
+	Epoch     uint64 // in a standing ticket, the last in which it holds whatever a restore has undone; 0 if it does not say
 
 	// A standing ticket has none of these.
 	Turnover  uint32 // how many starts and removals the log had before it was given out

@@ -143,11 +143,6 @@ func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantReq
 			if err := trust.CheckName(request.Name); err != nil {
 				return invalid("tenant: %v", err)
 			}
-			var err error
-			s.state.read(func(r *registry.Registry) { err = r.CheckNewTenant(request.Name) })
-			if err != nil {
-				return err
-			}
 			t = registry.Tenant{ID: old.NextTenant(), Name: request.Name, Weight: 1}
 		}
 		update(&t.Weight, request.Weight)

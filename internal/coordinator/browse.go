@@ -61,7 +61,7 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 	slices.SortFunc(found, func(a, b registry.Coflow) int { return cmp.Compare(b.Cursor(), a.Cursor()) })
 	if len(found) > searchPage {
 		found = found[:searchPage]
-		answer.Next = setup.NextAfter(found[searchPage-1])
+		answer.Next = uint64(found[searchPage-1].Cursor())
 	}
 	for _, cf := range found {
 		shown, _ := s.show(cf, nil)

@@ -433,7 +433,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 	}
 	page := new(apiv1.ListResponse)
 	if len(found) > size {
-		page.Next = s.Setup().NextAfter(found[size-1])
+		page.Next = uint64(found[size-1].Cursor())
 		found = found[:size]
 	}
 	for _, c := range found {

@@ -1,15 +1,11 @@
 package coordinator
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
-	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
 // ClocksRead returns how many other members' clocks this one has read. On one machine, a true reading is this clock's past.
@@ -100,20 +96,3 @@ func (c *Coordinator) Predecessor() (last plan.Predecessor) {
 
 // Directory returns what agents are told.
 func (c *Coordinator) Directory() wire.Directory { return c.directory() }
-
-// TakeOlderState puts the registry back to the oldest protocol, with a row of usage under a removed tenant's name.
-func (c *Coordinator) TakeOlderState(removed string) error {
-	defer c.state.lock()()
-	data, err := proto.MarshalOptions{}.MarshalAppend(c.state.registry.Snapshot().Encode(), &storev1.Registry{
-		Setup: &storev1.Configure{Protocol: uint32(compat.Committed - 1)},
-		Usage: []*storev1.Usage{{Day: 1, Tenant: removed, Bytes: 5}},
-	})
-	if err != nil {
-		return err
-	}
-	c.state.registry, err = registry.Restore(data)
-	if err == nil {
-		c.state.publish()
-	}
-	return err
-}

@@ -77,10 +77,11 @@ func standIns(s *registry.Setup) (all []uint64) {
 	return all
 }
 
-// ticketsEpoch returns the Epoch of the caller's standing ticket.
+// ticketsEpoch returns the Epoch of the caller's standing ticket. A stored token's is above all epochs, since no restore
+// can bring back a token under another's fingerprint.
 func (c call) ticketsEpoch(s *registry.Setup) uint64 {
 	if !issuer.IsJWT(c.secret) {
-		return 0
+		return math.MaxUint64
 	}
 	return s.Epoch
 }

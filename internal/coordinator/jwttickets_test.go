@@ -7,7 +7,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -17,7 +16,7 @@ func refusal(t *testing.T, c *cluster, ticket string) error {
 	return agents.CheckAccess(must(trust.ReadTicket(ticket))(t))
 }
 
-// takenWithNoEpoch reports whether agents would take a ticket if it had been signed before `upgrade finish`.
+// takenWithNoEpoch reports whether agents would take a ticket if it had been signed by a release that gave it no epoch.
 func takenWithNoEpoch(t *testing.T, c *cluster, ticket string) bool {
 	agents, claims := directory.New(c.Members[0].Directory(), nil), must(trust.ReadTicket(ticket))(t)
 	claims.Epoch = 0
@@ -96,12 +95,23 @@ func TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn(t *testing.T) {
 }
 
 func TestRemovingAnIssuerVoidsAnUndoneReturnsTicketsFromBeforeTheUpgrade(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GF2", Symptom: "with no epoch", Parallel: true}) {
-		return
-	}
 	c, ticket := removeAfterTwoRestores(t, true)
 	if takenWithNoEpoch(t, c, ticket) {
 		t.Error("agents take it with no epoch")
+	}
+}
+
+// Nothing tells an earlier release's ticket of a stored token from one of a JWT, so its holder asks again after a restore.
+func TestAStoredTokensTicketOutlastsARestoreIfItSaysSo(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ticket := must(connect(t, c, "ads").StandingTicket(patient(t)))(t)
+	if !takenWithNoEpoch(t, c, ticket) {
+		t.Error("agents refuse an earlier release's ticket in a cluster that was never restored")
+	}
+	must(0, c.Members[0].BackUpState()())(t)
+	if err := refusal(t, c, ticket); err != nil || takenWithNoEpoch(t, c, ticket) {
+		t.Errorf("after a restore it gets %v, and is taken with no epoch: %t", err, takenWithNoEpoch(t, c, ticket))
 	}
 }
 

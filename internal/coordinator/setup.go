@@ -164,7 +164,6 @@ func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
 	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
-	d.KeepsAlive = true
 	if s.Era != 0 {
 		d.ListsStandIns, d.StandIns = true, standIns(s)
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,54 +29,33 @@ func thisRelease(t *testing.T) release {
 	return release(self)
 }
 
-// An edit replaces the one match of a pattern in a package, in whichever file that is.
+// An edit replaces the matches of a pattern in a package, in whichever file that is.
 type edit struct{ pkg, pattern, replacement string }
 
-// newFormats changes the binary formats so that the previous release cannot read them. Frames between agents, frames to
-// and from clients, log entries and snapshots all gain bytes, by the code in testdata/next. Reports and leases gain a
-// field, which needs no new protocol.
-var newFormats = []edit{
-	{wirePackage, `(func \(m \*Message\)) AppendFrame\(`, `$1 appendOldFrame(`},
-	{wirePackage, `(func \(m \*Message\)) ReadFrame\(`, `$1 readOldFrame(`},
-	{wirePackage, `(func \(m \*Local\)) AppendFrame\(`, `$1 appendOldFrame(`},
-	{wirePackage, `(func \(m \*Local\)) ReadFrame\(`, `$1 readOldFrame(`},
-	{wirePackage, `(?s)(func \(\w+ \*Report\) walk\(.*?)\n\}`, "$1\n\tinteger(f, 1000, new(uint64(1)))\n}"},
-	{wirePackage, `(?s)(func \(\w+ \*Lease\) walk\(.*?)\n\}`, "$1\n\tinteger(f, 1000, new(uint64(1)))\n}"},
-	{registryPackage, `func appendHeader\(`, `func appendOldHeader(`},
-	{registryPackage, `func cutHeader\(`, `func cutOldHeader(`},
+// newFields adds one to reports and leases, which needs no new protocol.
+var newFields = []edit{
+	{"internal/net/wire", `(?s)(func \(\w+ \*Report\) walk\(.*?)\n\}`, "$1\n\tinteger(f, 1000, new(uint64(1)))\n}"},
+	{"internal/net/wire", `(?s)(func \(\w+ \*Lease\) walk\(.*?)\n\}`, "$1\n\tinteger(f, 1000, new(uint64(1)))\n}"},
 }
 
-const (
-	wirePackage     = "internal/net/wire"
-	registryPackage = "internal/coordinator/registry"
-)
+// nextRelease speaks this release's protocol.
+func nextRelease(t *testing.T) release { return buildRelease(t, "next", compat.Newest) }
 
-// nextRelease speaks this release's protocol and the one after it.
-func nextRelease(t *testing.T) release {
-	return buildRelease(t, "next", compat.Range{Oldest: compat.Newest, Newest: compat.Newest + 1})
-}
-
-// farRelease is the one after the next, which has dropped this release's protocol.
+// farRelease speaks the protocol after this release's, and its agents accept no other from programs.
 func farRelease(t *testing.T) release {
-	return buildRelease(t, "far", compat.Range{Oldest: compat.Newest + 1, Newest: compat.Newest + 2})
+	return buildRelease(t, "far", compat.Newest+1, edit{"internal/net/compat", `OldestCaller Protocol = \d+`, "OldestCaller = Newest"})
 }
 
-func buildRelease(t *testing.T, name string, protocols compat.Range) release {
+func buildRelease(t *testing.T, name string, protocol compat.Protocol, more ...edit) release {
 	t.Helper()
 	root, err := filepath.Abs("../..")
 	check(t, err)
 	changed := map[string]string{} // the new text of each file
-	for _, pkg := range []string{wirePackage, registryPackage} {
-		text, err := os.ReadFile(filepath.Join("testdata", "next", filepath.Base(pkg)+".go"))
-		check(t, err)
-		changed[filepath.Join(root, pkg, "next.go")] = string(text)
-	}
 	numbers := []edit{
 		{"internal/ops/version", `const Release = ".*"`, fmt.Sprintf("const Release = %q", name)},
-		{"internal/net/compat", `Oldest Protocol = \d+`, fmt.Sprint("Oldest Protocol = ", protocols.Oldest)},
-		{"internal/net/compat", `Newest Protocol = \d+`, fmt.Sprintf("Newest Protocol = %d\nNext Protocol = %d", protocols.Newest, compat.Newest+1)},
+		{"internal/net/compat", `(Oldest|Newest) Protocol = \d+`, fmt.Sprint("$1 Protocol = ", protocol)},
 	}
-	for _, e := range append(numbers, newFormats...) {
+	for _, e := range slices.Concat(numbers, newFields, more) {
 		e.apply(t, root, changed)
 	}
 

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
@@ -45,10 +44,9 @@ func (o outcome) differs(code int, phrases ...string) error {
 	return nil
 }
 
-// Under the load of TestRollingRestartUnderLoad, every node is upgraded, rolled back and upgraded again. Then the
-// upgrade is finished, and the members restart once more to read what they have stored in the new protocol. The jobs
-// keep this release's client throughout. Half-way through the first upgrade all coordinators are gone for longer than a
-// lease, so that agents of both releases are at the floor together.
+// Under the load of TestRollingRestartUnderLoad, every node goes to another release of the same protocol, back, and
+// to it again. The jobs keep this release's client throughout. Half-way through the first upgrade all coordinators are gone
+// for longer than a lease, so that agents of both releases are at the floor together.
 func TestRollingUpgradeAndRollBackUnderLoad(t *testing.T) {
 	testenv.Long(t)
 	this := thisRelease(t)
@@ -71,22 +69,17 @@ func TestRollingUpgradeAndRollBackUnderLoad(t *testing.T) {
 	add(next, members, hosts)
 	add(this, hosts, members)
 	add(next, hosts, members)
-	finishAt := len(steps)
-	add(next, members)
 	outageAt := len(members) + len(hosts)/2
 
 	var faults []fault.Fault
 	var slot int
 	stepOf := map[fault.Fault]int{}
 	for i, s := range steps {
-		switch i {
-		case outageAt:
+		if i == outageAt {
 			outage := restartInSlot(slot, fault.KillCoordinators, 0)
 			outage.Length = 2 * restartGap
 			faults = append(faults, outage)
 			slot += 3
-		case finishAt:
-			slot += 2 // This leaves time to finish the upgrade.
 		}
 		if member := slices.Index(members, s.node); member >= 0 {
 			faults = append(faults, restartInSlot(slot, fault.KillMember, member))
@@ -97,20 +90,6 @@ func TestRollingUpgradeAndRollBackUnderLoad(t *testing.T) {
 		slot++
 	}
 	layout := config.Layout(t.TempDir())
-	finish := func() {
-		line := fmt.Sprintf("upgrade finish --config %s --token-file %s", layout.File(), layout.AdminToken())
-		var o outcome
-		// The command is refused for the moment in which a new leader has yet to hear from a member or an agent.
-		for deadline := time.Now().Add(restartGap); time.Now().Before(deadline); {
-			o = next.run(t, patience, line)
-			if o.code == 0 {
-				break
-			}
-		}
-		o.expect(t, 0, fmt.Sprintf("from protocol %d to %d", compat.Newest, compat.Newest+1))
-	}
-	var finishing sync.WaitGroup
-	defer finishing.Wait()
 	announce := func(injection cluster.Injection) {
 		i, isStep := stepOf[injection.Planned]
 		if !isStep {
@@ -120,8 +99,6 @@ func TestRollingUpgradeAndRollBackUnderLoad(t *testing.T) {
 			if err := installed.install(steps[i].release, steps[i].node); err != nil {
 				t.Error(err)
 			}
-		} else if i == finishAt-1 {
-			finishing.Go(finish)
 		}
 	}
 	restartUnderLoad(t, len(hosts), runbench.Testbed{Faults: faults, Dir: string(layout), Executable: installed.executable, Announce: announce})
@@ -129,9 +106,6 @@ func TestRollingUpgradeAndRollBackUnderLoad(t *testing.T) {
 	for _, host := range hosts {
 		log, err := os.ReadFile(filepath.Join(layout.Host(host), cluster.LogName))
 		check(t, err)
-		if !bytes.Contains(log, []byte("read a peer's frame in the next protocol")) {
-			t.Errorf("%s never used the next protocol with a peer", host)
-		}
 		if bytes.Contains(log, []byte("ignoring the saved")) || bytes.Contains(log, []byte("bad frame")) {
 			t.Errorf("%s could not read its files or a peer's frames:\n%s", host, log)
 		}
@@ -236,47 +210,32 @@ func digests(t *testing.T, dir string) map[string][sha256.Size]byte {
 	return sums
 }
 
-func TestAnUpgradeIsFinishedOnlyWhenEveryNodeAndTheOperatorAllowIt(t *testing.T) {
+func TestReleasesOfOneProtocolMixAndAHigherOneTakesOverTheDisks(t *testing.T) {
 	testenv.Long(t)
-	this := thisRelease(t)
-	next := nextRelease(t)
+	this, next, far := thisRelease(t), nextRelease(t), farRelease(t)
 	s := newUpgradeSite(t)
 	s.copyFile(t, next, "new-clients-with-an-old-cluster")
-
 	for member := range 2 {
 		s.replace(t, next, fault.KillMember, member)
 		s.await(t, this, "doctor", 0, "warning versions mixed")
 	}
 	s.await(t, this, "member lead c0", 0)
 	s.await(t, this, "status", 0, "mixed", "2 on next", fmt.Sprint("in protocol ", compat.Newest))
-	s.await(t, next, "upgrade finish", 1, "c2 speaks")
-	s.replace(t, next, fault.KillMember, 2)
-	s.await(t, next, "upgrade finish", 1, "but h0 speaks")
-	for host := range 3 {
-		s.replace(t, next, fault.KillAgent, host)
-	}
-	s.await(t, next, "doctor", 0, "every node runs next", "upgrade finish")
-	s.copyFile(t, next, "new-clients-with-a-new-cluster")
-	if !strings.Contains(s.logs(), "read a local frame in the next protocol") {
-		t.Error("a new client and a new agent did not use the next protocol")
-	}
-
-	// Until the operator finishes the upgrade, this release can read all that the next one has stored, snapshots too.
-	s.replace(t, this, fault.WipeMember, 2)
+	s.replace(t, this, fault.WipeMember, 2) // It must read the others' snapshot.
 	s.await(t, this, "doctor", 0, "warning versions mixed")
-	s.replace(t, next, fault.KillMember, 2)
-	s.await(t, next, "upgrade finish", 0)
-	s.await(t, next, "doctor --strict", 0, "ok versions every node runs next")
-	s.copyFile(t, this, "old-clients-with-a-finished-upgrade")
-	if got := s.hello(t, 0); got != fmt.Sprint(compat.Newest) {
-		t.Errorf("a new agent answers an old plugin with %q", got)
-	}
+	s.copyFile(t, this, "old-clients-with-a-new-leader")
 
+	for node := range 3 {
+		s.replace(t, far, fault.KillMember, node)
+	}
+	for node := range 3 {
+		s.replace(t, far, fault.KillAgent, node)
+	}
+	s.await(t, far, "upgrade finish", 0, fmt.Sprint("uses protocol ", compat.Newest+1))
+	s.await(t, far, "doctor --strict", 0, "ok versions every node runs far")
+	s.await(t, far, "show old-clients-with-a-new-leader --tenant ann", 0, "complete")
+	s.copyFile(t, far, "after-the-upgrade")
 	s.refusesDisk(t, this, "run the release that wrote it")
-	_, err := s.Inject(t.Context(), fault.WipeMember, 2)
-	check(t, err)
-	// With an empty disk, a member of this release stops as soon as the others send it their state.
-	this.run(t, atOnce, "coordinator --config "+filepath.Join(s.Layout.Coordinator("c2"), config.FileName)).expect(t, 1, "upgrade it")
 }
 
 func TestAReleaseThatIsTooFarAheadIsRefusedAtOnce(t *testing.T) {

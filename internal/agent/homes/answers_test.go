@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -110,7 +108,7 @@ func TestDeliveredIsSaidOnlyOfACommittedCompletion(t *testing.T) {
 	}
 }
 
-// AB2. The Python package of 0.3.0 reports delivered on this answer.
+// AB2. The Python package reports delivered on this answer.
 func TestAProvisionalSealSucceedsOnlyOnceItsCoflowIsComplete(t *testing.T) {
 	b := newTestbed(t)
 	seal := func(id client.ID) string {
@@ -120,14 +118,6 @@ func TestAProvisionalSealSucceedsOnlyOnceItsCoflowIsComplete(t *testing.T) {
 	far := b.upload(must(b.from.Register(b.ctx, client.Registration{Name: own.Name, Entrances: []string{"h1"}, Caller: 3})))
 	if got := seal(own.ID); got != "no_coordinator" {
 		t.Errorf("with another caller's upload unread, the error was %q", got)
-	}
-	repeat := must(http.NewRequestWithContext(b.ctx, http.MethodPost, "http://"+must(b.TunnelAPI(0))+"/v1/seal",
-		strings.NewReader(fmt.Sprintf(`{"id": %d, "hosts": [], "received": true, "caller": 1}`, own.ID))))
-	repeat.Header = http.Header{"Authorization": {"Bearer " + b.Secrets.TenantTokens[cluster.DefaultTenant]}, tunnel.ProtocolHeader: {"12"}}
-	repeated := must(http.DefaultClient.Do(repeat))
-	defer repeated.Body.Close()
-	if repeated.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("that package's repeat, which lacks provisional, got %s", repeated.Status)
 	}
 	must(far.Read(make([]byte, 1)))
 	b.check(far.Close())

@@ -160,25 +160,6 @@ func TestANamedSynAckAndItsPlainTwinTakeOneSlot(t *testing.T) {
 	}
 }
 
-// Programs that have forgotten their cluster stand in for those of 0.3.0, since neither takes a notice.
-func TestHiddenProgramsThatTakeNoNoticeHoldNothingBack(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GC6", Symptom: "still intercept", Parallel: true}) {
-		return
-	}
-	b := newTestbed(t, intercepting(2))
-	hidden := b.pins(0) + "-hidden"
-	b.Cleanup(func() { os.RemoveAll(hidden) })
-	restart := b.inject(fault.KillAgent, 0)
-	b.check(os.Rename(b.pins(0), hidden))
-	old := b.openPins(0, hidden)
-	old.NameHost("", 0, func(uint16) bool { return false })
-	restart()
-	b.connect(0, 1)
-	if len(old.FindAll()) > 0 {
-		t.Error("the hidden programs still intercept connections, and hold them at the floor")
-	}
-}
-
 // The SYN-ACK shows whether the kernel holds a connection, whose window is then 4 KB. It would wait for TCP's probe.
 func TestAReleasedHostWithNoAgentHoldsNoNewConnection(t *testing.T) {
 	b := newTestbed(t, intercepting(2))

@@ -118,7 +118,7 @@ func (c *Config) checkProtocol(disk *consensus.Disk) error {
 	if stored == 0 || compat.OldestStored <= stored && stored <= compat.Newest {
 		return nil
 	}
-	mend := "The upgrade was finished, so run the release that wrote it; the only way back is to move the directory aside and restore a backup from before then"
+	mend := "The cluster has been upgraded, so run the release that wrote it; the only way back is to move the directory aside and restore a backup from before then"
 	if stored < compat.OldestStored {
 		mend = mendByBackup
 	}

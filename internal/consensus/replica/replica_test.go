@@ -247,7 +247,7 @@ func TestAnEarlierFormatIsRefusedUntouched(t *testing.T) {
 	})
 }
 
-// Builds from before rolling upgrades wrote today's files, with entries of protocol 3, and had no `upgrade finish`.
+// Builds from before rolling upgrades wrote today's files, with entries of protocol 3.
 func TestADirectoryFromBeforeRollingUpgradesIsSentToABackup(t *testing.T) {
 	withLeader(t, 1, func(c *cluster, n *node, _ []*node) {
 		c.fill()

@@ -7,8 +7,8 @@ import (
 )
 
 // Every command and snapshot is one byte that gives its protocol, and then a message of package storev1 or a packed
-// command (encoding_packed.go). Members write only in the cluster's protocol, which all of them speak. A member that meets a
-// newer one halts, because it would otherwise skip the fields that it does not know, and come to differ from the others.
+// command (encoding_packed.go). A member that meets a newer protocol than its own halts, because it would otherwise skip the
+// fields that it does not know, and come to differ from the others.
 // Older data stays readable for good, since backups may be of any age.
 
 // firstInProtobuf is the oldest protocol whose data is a message of package storev1.

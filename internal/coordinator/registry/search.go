@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
 // A Query picks a page of coflows.
@@ -27,14 +26,6 @@ const cursorMark Cursor = 1 << 62
 
 // Cursor returns the place after which older coflows follow.
 func (c *Coflow) Cursor() Cursor { return cursorMark | Cursor(c.order()) }
-
-// NextAfter returns the number that a caller passes for the page after a coflow. Any member of the cluster can read it.
-func (s *Setup) NextAfter(c Coflow) uint64 {
-	if s.Protocol() < compat.Committed {
-		return uint64(c.ID)
-	}
-	return uint64(c.Cursor())
-}
 
 // CursorOf reads a caller's number as a Cursor, or as the ID of a coflow. A forgotten coflow's ID is an error, since IDs show no age.
 func (r *Registry) CursorOf(by Caller, number uint64) (Cursor, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
@@ -71,7 +72,7 @@ func (r *Registry) Snapshot() *Snapshot {
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
 	slices.SortFunc(s.starts, byHost)
-	data := appendMessage(appendHeader(make([]byte, 0, s.estimateSize()), s.setup.Protocol()), &storev1.Registry{
+	data := appendMessage(appendHeader(make([]byte, 0, s.estimateSize()), compat.Newest), &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),

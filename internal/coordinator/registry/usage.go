@@ -2,7 +2,6 @@ package registry
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -142,17 +141,6 @@ func (l *ledger) possibleNamesakes(s *Setup) (names []string) {
 	return names
 }
 
-// CheckNewTenant refuses a name under which a new tenant would get a removed one's rows. Members of protocol 12 cannot move
-// those, and nothing would later tell them from its own.
-func (r *Registry) CheckNewTenant(name string) error {
-	for _, tenants := range r.ledger.days {
-		if len(tenants[name]) > 0 && r.setup.Protocol() < compat.Committed {
-			return fmt.Errorf("%w: a new tenant %s would see the usage of the removed one: run `shufflefair upgrade finish` first, or choose another name", ErrConflict, name)
-		}
-	}
-	return nil
-}
-
 func (l *ledger) appendDay(rows []Usage, day Day, wanted func(tenant string) bool) []Usage {
 	for tenant, applications := range l.days[day] {
 		if wanted(tenant) {
@@ -182,7 +170,7 @@ func SortUsage(rows []Usage) {
 // and then also returns the next one to ask for.
 func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, next Day) {
 	own, _ := r.setup.Tenant(by.Tenant)
-	withheld := r.withheldName(own)
+	withheld := own.Name + ofEither
 	for _, day := range slices.Sorted(maps.Keys(r.ledger.days)) {
 		switch {
 		case day < first || day > last:
@@ -208,18 +196,10 @@ func (l *ledger) byPlainName(day Day) []Usage {
 	return sums.all()
 }
 
-// withheldName returns the name of the rows that may be a tenant's own, but also a removed namesake's.
-func (r *Registry) withheldName(t Tenant) string {
-	if r.setup.Protocol() < compat.Committed && slices.Contains(r.ledger.possibleNamesakes(r.setup), t.Name) {
-		return t.Name
-	}
-	return t.Name + ofEither
-}
-
 // WithholdsUsage reports whether Usage leaves out rows of those days that may be the caller's own.
 func (r *Registry) WithholdsUsage(by Caller, first, last Day) bool {
 	own, _ := r.setup.Tenant(by.Tenant)
-	withheld := r.withheldName(own)
+	withheld := own.Name + ofEither
 	for day, tenants := range r.ledger.days {
 		if !by.Admin && day >= first && day <= last && len(tenants[withheld]) > 0 {
 			return true

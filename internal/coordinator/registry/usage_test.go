@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -84,18 +83,12 @@ func TestANewTenantInheritsNoRowsOfANamesake(t *testing.T) {
 }
 
 // OB3
-func TestANamesakeMustWaitUntilTheUpgradeIsFinished(t *testing.T) {
+func TestANamesakeOfATenantThatAnEarlierReleaseRemovedInheritsNoRows(t *testing.T) {
 	r := New()
 	apply(t, r, 0, Configure{Protocol: compat.Committed - 1, Admins: []TokenHash{{1}}, Tenants: []Tenant{{Name: "t", Weight: 1}}})
 	apply(t, r, day, Use{{Bytes: 5}})
 	apply(t, r, day, Configure{Revision: r.setup.Revision, RemoveTenants: []coflow.Tenant{0}})
-	if namesake, other := r.CheckNewTenant("t"), r.CheckNewTenant("u"); !errors.Is(namesake, ErrConflict) || other != nil {
-		t.Fatalf("a namesake gets %v, and another tenant %v", namesake, other)
-	}
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
-	if err := r.CheckNewTenant("t"); err != nil {
-		t.Fatal(err)
-	}
 	apply(t, r, day, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: 1, Name: "t", Weight: 1}}})
 	if got := usageOf(r, Caller{Tenant: 1}); len(got) > 0 {
 		t.Errorf("the new tenant sees %v", got)
@@ -136,11 +129,10 @@ func TestOlderRowsAreWithheldOnlyFromAPossibleNamesake(t *testing.T) {
 		if doubtful {
 			shown = 0
 		}
-		expect(Caller{}, 1, false)
-		expect(Caller{Tenant: 2}, shown, doubtful)
-
 		before := usageOf(r, Caller{Admin: true})
 		apply(t, r, day, Configure{Revision: r.setup.Revision, Protocol: compat.Newest})
+		expect(Caller{}, 1, false)
+		expect(Caller{Tenant: 2}, shown, doubtful)
 		apply(t, r, day, Use{{Tenant: 2, Bytes: 4000}})
 		expect(Caller{}, 1, false)
 		expect(Caller{Tenant: 2}, shown+4000, doubtful)

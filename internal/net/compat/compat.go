@@ -27,7 +27,7 @@ const (
 	Newest Protocol = 14
 )
 
-// Committed is the first protocol in which whatever can change a verdict is committed before it starts.
+// Committed is the protocol with which several commands of the log changed their effects. Only the replay of older logs needs it.
 const Committed Protocol = 13
 
 // OldestStored is the oldest protocol whose data directories this build opens. Older ones come over by a backup.

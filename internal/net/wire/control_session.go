@@ -133,10 +133,10 @@ type Directory struct {
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
 	NextHost   coflow.Host
 	NextTenant coflow.Tenant
-	// KeepsAlive says that every leader takes a job's word that it still needs a coflow. It is false under protocol 12.
+	// KeepsAlive means nothing. The signatures of the directories that agents of protocol 13 have stored cover it.
 	KeepsAlive bool
 	// ListsStandIns says that the cluster has lost history, and with it perhaps the stand-ins that some JWTs' tickets name.
-	// A ticket from an earlier epoch is then void unless its own is among StandIns. It is false under protocol 12.
+	// A ticket from an earlier epoch is then void unless its own is among StandIns.
 	ListsStandIns bool
 	StandIns      []uint64
 	// Signature is a coordinator's, and covers the other fields. It lets agents pass a directory on without having to trust each other.

@@ -39,8 +39,7 @@ import (
 // A Kind says what a Message means.
 type Kind uint8
 
-// The kinds. Those before Resume and from Hangup on travel from the end that dialled the link, which is the sender except
-// for Inquire and those from Taken on.
+// The kinds. Hangup and those before Resume travel from the end that dialled the link, which is the sender except for Inquire.
 const (
 	Open Kind = iota + 1
 	Ask       // For a flow in place, its Text and that of Credit and Ack may be a signal that the agents relay. See package lane.
@@ -57,15 +56,7 @@ const (
 	AbortReceive
 	Reopen
 	Hangup // never shown to the scheduler: the pooled connection whose last forward flow this was has been closed
-	// A peer of protocol 12 may send these four, to or from a coflow's home. With no answer, that home waits for the leader.
-	Taken
-	Entered
-	Cleared
-	Close
 )
-
-// IsIgnored reports whether messages of this kind are dropped on arrival.
-func (k Kind) IsIgnored() bool { return k >= Taken && k <= Close }
 
 // FromSender reports whether messages of this kind travel in the direction of a link's payload.
 func (k Kind) FromSender() bool { return k < Resume || k >= Hangup }

@@ -34,7 +34,7 @@ const PeerHeader = 100
 // partiesSize is the length of those four.
 const partiesSize = 28
 
-func (k Kind) namesParties() bool { return k == Open || k == Resume || k == AbortSend || k == Close }
+func (k Kind) namesParties() bool { return k == Open || k == Resume || k == AbortSend }
 
 // Size is the length of m's frame, without any payload.
 func (m *Message) Size() int {
@@ -149,7 +149,7 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errStrict(m.Protocol)
-	case m.Kind < Open || m.Kind > Close:
+	case m.Kind < Open || m.Kind > Hangup:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
 	case !m.parseNumbers(h[36:]) || !m.InRange():
 		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)

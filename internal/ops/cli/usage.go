@@ -49,7 +49,7 @@ connection is its user, cgroup or workload. Its bytes are missed while an agent 
 			all.Withheld = all.Withheld || page.Withheld
 		}
 		if all.Withheld {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Rows from before `upgrade finish` are left out, since a removed tenant may have had this name. An administrator sees them.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "Rows that an earlier release wrote are left out, since a removed tenant may have had this name. An administrator sees them.")
 		}
 		if *asCSV {
 			return writeUsageCSV(cmd.OutOrStdout(), all.Rows)

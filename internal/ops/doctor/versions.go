@@ -6,7 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 )
 
-// versions fails if any two nodes cannot talk to each other, and warns of an upgrade that is under way or unfinished.
+// versions fails if any two nodes cannot talk to each other, and warns of an upgrade that is under way.
 func (e *examination) versions() {
 	const check = "versions"
 	if e.status == nil {
@@ -32,12 +32,9 @@ func (e *examination) versions() {
 	}
 	switch {
 	case shared.Oldest > shared.Newest:
-		e.addFinding(check, Failed, "some nodes cannot talk to each other, since they speak the protocols %v: "+
-			"run one release on all, or two that follow each other", protocols)
+		e.addFinding(check, Failed, "some nodes cannot talk to each other, since they speak the protocols %v: run one release on all", protocols)
 	case len(builds) > 1:
 		e.addFinding(check, Warning, "mixed, as during an upgrade: %v", builds)
-	case uint32(shared.Newest) > e.status.Protocol && len(protocols) > 0:
-		e.addFinding(check, Warning, "every node runs %v, and can still be rolled back: to keep it, run 'shufflefair upgrade finish'", builds)
 	default:
 		e.addFinding(check, OK, "every node runs %v", builds)
 	}

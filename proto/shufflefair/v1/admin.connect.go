@@ -82,8 +82,7 @@ type AdminServiceClient interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
-	// FinishUpgrade raises the cluster's protocol to the newest that the leader speaks. It is refused unless every member
-	// and every live agent speaks that one too. Afterwards no member can go back to a release that does not.
+	// FinishUpgrade returns the cluster's protocol. It changes nothing, since a release's first leader raises that by itself.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)
@@ -389,8 +388,7 @@ type AdminServiceHandler interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
-	// FinishUpgrade raises the cluster's protocol to the newest that the leader speaks. It is refused unless every member
-	// and every live agent speaks that one too. Afterwards no member can go back to a release that does not.
+	// FinishUpgrade returns the cluster's protocol. It changes nothing, since a release's first leader raises that by itself.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
 	PutTenant(context.Context, *PutTenantRequest) (*PutTenantResponse, error)

@@ -963,7 +963,7 @@ type GetStatusResponse struct {
 	HostsExpired uint32  `protobuf:"varint,16,opt,name=hosts_expired,json=hostsExpired,proto3" json:"hosts_expired,omitempty"`
 	// On these, port_capacity, floor, progress and tenant_share are suspended.
 	HostsObserving uint32 `protobuf:"varint,17,opt,name=hosts_observing,json=hostsObserving,proto3" json:"hosts_observing,omitempty"`
-	// The cluster's protocol, in which the members store their state. FinishUpgrade raises it.
+	// The cluster's protocol, in which the members store their state.
 	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// How many live hosts run each version.
 	HostVersions  map[string]uint32 `protobuf:"bytes,19,rep,name=host_versions,json=hostVersions,proto3" json:"host_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
