@@ -33,8 +33,8 @@ func TestAFullDiskAbandonsNoCoflow(t *testing.T) {
 	must(job.Wait(ctx, cf.ID))(t)
 }
 
-// C113. The completion is in the log before a reader asks for the retry, which therefore begins only after it.
-func TestARetryBeginsAfterACompletionThatWaitsForTheDisk(t *testing.T) {
+// The completion is on its way to the log before a reader asks for the retry. That begins at once, and keeps the count open.
+func TestARetryBeginsWhileACompletionWaitsForTheDisk(t *testing.T) {
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	must(0, c.Stop(0))(t)
@@ -51,22 +51,14 @@ func TestARetryBeginsAfterACompletionThatWaitsForTheDisk(t *testing.T) {
 	path := newPath(t, c, job)
 	cf := must(job.Register(ctx, client.Registration{}))(t)
 	must(job.Seal(ctx, cf.ID, client.FirstFlows(1)))(t)
-	begun := make(chan error, 1)
 	func() {
 		disk.Lock()
 		defer disk.Unlock()
 		must(0, path.carry(ctx, cf.Ticket, 0, []byte("first")))(t)
 		time.Sleep(500 * time.Millisecond)
-		go func() {
-			_, err := path.to.Receive(ctx, cf.Ticket, client.Flow{Attempt: 1})
-			begun <- err
-		}()
+		must(path.to.Receive(ctx, cf.Ticket, client.Flow{Attempt: 1}))(t)
 		time.Sleep(1500 * time.Millisecond)
-		if len(begun) > 0 {
-			t.Error("the retry has begun, and the completion does not wait for it")
-		}
 	}()
-	must(0, <-begun)(t)
 	must(job.Wait(ctx, cf.ID))(t)
 	for range 2 { // Without a retry a count becomes exact. The first coflow's turn has come before the last one's.
 		later := must(job.Register(ctx, client.Registration{}))(t)

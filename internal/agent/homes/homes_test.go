@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
@@ -168,7 +167,9 @@ func TestDeliveredWaitsForARetryOfADeliveredFlow(t *testing.T) {
 		must(io.WriteString(must(b.job.Send(b.ctx, ticket, retry, "h0")), payload))
 		must(must(b.job.Receive(b.ctx, ticket, retry)).Read(make([]byte, 1)))
 		b.move(cf, 1)()
-		b.expectUndelivered(cf.ID, client.FirstFlows(2))
+		seal := client.FirstFlows(2)
+		seal.Attempts = map[client.FlowID]uint32{retry.ID: retry.Attempt}
+		b.expectUndelivered(cf.ID, seal)
 	}
 }
 
@@ -184,13 +185,7 @@ func TestDeliveredWaitsForARetryOfWhichTheHomeHasNotHeard(t *testing.T) {
 	must(b.CutLinks())
 	brief, cancel := context.WithTimeout(b.ctx, 30*time.Second)
 	defer cancel()
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	asking.Go(func() {
-		if _, err := b.to.Receive(brief, cf.Ticket, client.Flow{Attempt: 1}); err == nil {
-			t.Error("a retry has begun that no leader knows of")
-		}
-	})
+	must(b.to.Receive(brief, cf.Ticket, client.Flow{Attempt: 1}))
 	if b.job.SealAndWaitDelivered(brief, cf.ID, client.FirstFlows(1)) == nil {
 		t.Error("the coflow is delivered after a reader has asked for a retry")
 	}
