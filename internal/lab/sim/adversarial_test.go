@@ -209,7 +209,7 @@ func tunnels(r readSchedule) func(*script) {
 			j.first = coflow.FirstTunnelFlow
 			j.deliver(s.follow(r, fromOne(wide/2))...)
 			j.whenIdle(j.cancel)
-		}, nothing)
+		}, nothing, 1)
 	}
 }
 

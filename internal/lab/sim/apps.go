@@ -229,6 +229,9 @@ func (m *machine) endSource(s *source, err error) {
 	switch {
 	case isTunnel(s.key):
 		m.later(func() { m.closeTunnel(s, err) })
+		if err != nil {
+			m.tellDriver(s.key, senderFailed)
+		}
 	case s.model != nil: // its job decides whether to try again
 	case s.doomed && m.core != nil:
 		retry := &source{spec: s.spec, ticket: s.ticket, key: s.key}
@@ -400,6 +403,9 @@ func (m *machine) endSink(s *sink, err error) {
 	m.sinks = m.sinks[:last]
 	s.index = -1
 	s.in = nil
+	if err == nil && s.fate.when == survives && (m.readersReport || isTunnel(s.key)) {
+		m.tellDriver(s.key, readerFinished)
+	}
 	if err == nil && m.confirmed != nil && !isTunnel(s.key) {
 		m.confirmed[s.key.Coflow] = append(m.confirmed[s.key.Coflow], s)
 		m.finished = append(m.finished, s.key)

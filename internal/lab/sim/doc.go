@@ -9,7 +9,7 @@
 //   - Flows in place also need TCP (tcp.go), the kernel's programs (kernel.go, signals.go), and the agent's claims
 //     (claims.go, tenure.go). journal/measurements/in-place-in-the-simulator.md says what that model leaves out.
 //   - One more node, the control, holds the coordinators (coordinators.go, members.go, handover.go) and the jobs that
-//     call them (jobs.go, driver.go, delayed_requests.go).
+//     call them (jobs.go, driver.go, seals.go, delayed_requests.go).
 //   - The fabric holds the ports of racks (fabric.go).
 //
 // faults.go injects faults into all kinds of node, and random.go draws whole runs from a seed. Package audit judges

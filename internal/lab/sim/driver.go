@@ -36,6 +36,7 @@ type drivers struct {
 type hostState struct {
 	off, agentless, muted, lowered int
 	harmed                         bool // a fault that may cost tasks has struck it
+	interrupted                    bool // its agent has been stopped or paused, which may break connections
 }
 
 // A run is one coflow of a job.
@@ -48,16 +49,13 @@ type run struct {
 	tunnels bool // its flows are connections
 	inPlace bool // those pass through no agent
 
-	home          *tenantHome
-	young         *home.Coflow // nil unless that has admitted it
-	provisional   bool         // its registration is not yet known to be durable
-	sealedTooSoon bool         // a leader that did not know it has turned its seal down
+	home        *tenantHome
+	young       *home.Coflow // nil unless that has admitted it
+	provisional bool         // its registration is not yet known to be durable
 
-	launched   int                  // how many flows have had their first attempt
-	connecting int                  // how many tunnels have been asked for, and are neither open nor refused yet
-	read       int                  // how many connections in place have been read to their ends
-	entrances  map[coflow.Host]bool // the hosts that have opened one
-	retries    map[int]retry        // the newest attempt of each flow that has needed another
+	launched int           // how many flows have had their first attempt
+	retries  map[int]retry // the newest attempt of each flow that has needed another
+	sealing
 }
 
 type retry struct {
@@ -79,7 +77,7 @@ const (
 	readerDied  // its retry is to run on the same host
 	readerMoved // its retry is to run on another host
 	tunnelOpened
-	readToItsEnd
+	readerFinished // it has everything, and will not lose that
 )
 
 // mostRuns is how often a job may register its coflow. Only harsh faults may make one fail.
@@ -96,15 +94,13 @@ func (c *control) newRun(j *job) *run {
 	if !r.tunnels && c.Transports.carriesInPlace(j.index) {
 		r.tunnels, r.inPlace = true, true
 	}
-	if r.tunnels {
-		r.entrances = map[coflow.Host]bool{}
-	}
 	unusable := c.isOff
 	if j.runs > 0 {
 		r.name = fmt.Sprint(r.name, "-", j.runs)
 		unusable = c.isDown
 	}
 	j.runs++
+	r.sealing = sealing{sealsFirst: c.sealsFirst(r), finished: map[int]bool{}, entrances: map[coflow.Host]bool{}}
 	if slices.ContainsFunc(j.spec.Flows, func(f workload.Flow) bool { return unusable(f.Src) || unusable(f.Dst) }) {
 		placed := *j.spec
 		placed.Flows = slices.Clone(placed.Flows)
@@ -133,48 +129,82 @@ func (r *run) flow(index int) *workload.Flow {
 	return &r.spec.Flows[index]
 }
 
+// keyOf names one attempt at a flow. Connections have no attempts, so one that replaces another is a new flow to the agents.
+func (r *run) keyOf(index int, attempt uint32) coflow.FlowKey {
+	if r.tunnels {
+		return coflow.FlowKey{Coflow: r.id, Flow: coflow.FirstTunnelFlow + coflow.FlowID(int(attempt)*len(r.spec.Flows)+index)}
+	}
+	return coflow.FlowKey{Coflow: r.id, Flow: coflow.FlowID(index), Attempt: attempt}
+}
+
+// attemptOf is the inverse of keyOf.
+func (r *run) attemptOf(key coflow.FlowKey) (index int, attempt uint32) {
+	if r.tunnels {
+		n := int(key.Flow - coflow.FirstTunnelFlow)
+		return n % len(r.spec.Flows), uint32(n / len(r.spec.Flows))
+	}
+	return int(key.Flow), key.Attempt
+}
+
 // launch starts the sender of one attempt at a flow.
 func (c *control) launch(r *run, index int, attempt uint32) {
-	key := coflow.FlowKey{Coflow: r.id, Flow: coflow.FlowID(index), Attempt: attempt}
-	if r.tunnels {
-		key.Flow += coflow.FirstTunnelFlow
-		r.connecting++
-	}
-	spec := r.flow(index)
+	key, spec := r.keyOf(index, attempt), r.flow(index)
 	c.tell(spec.Src, c.hop, &source{spec: spec, ticket: c.tickets.of(r.id), key: key, burst: c.Bursts[r.spec.ID], inPlace: r.inPlace})
 }
 
 func (c *control) hearTask(news taskNews) {
 	r := c.runs[news.key.Coflow]
+	if r == nil {
+		return
+	}
+	index, attempt := r.attemptOf(news.key)
 	switch {
-	case r == nil:
-	case news.what == readToItsEnd:
-		r.read++
-	case isTunnel(news.key): // what becomes of a connection is the program's business, and no driver's
-		if news.what == tunnelOpened {
-			r.entrances[r.flow(int(news.key.Flow-coflow.FirstTunnelFlow)).Src] = true
-		}
-		r.connecting--
-		c.sealIfReady(r)
+	case attempt < r.retries[index].attempt: // the other end's news came first
+	case news.what == readerFinished:
+		r.finished[index] = true
+	case r.tunnels:
+		c.hearConnection(r, index, attempt, news.what)
 	default:
-		c.retryTask(r, news)
+		c.hearFailure(r, index, news)
+	}
+	c.sealIfReady(r)
+}
+
+// hearFailure retries a stream, if a fault explains why it has failed.
+func (c *control) hearFailure(r *run, index int, news taskNews) {
+	spec := r.flow(index)
+	ofReader := news.what == readerDied || news.what == readerMoved
+	switch {
+	case ofReader && doomed(spec, news.key): // its sender opens the next attempt by itself
+	case c.hosts[spec.Src].harmed || c.hosts[spec.Dst].harmed:
+		c.retry(r, index, news.key.Attempt+1, news.what == readerMoved)
 	}
 }
 
-// retryTask launches the next attempt at a flow, if a fault explains why the last one failed.
-func (c *control) retryTask(r *run, news taskNews) {
-	index := int(news.key.Flow)
-	spec := *r.flow(index)
-	ofReader := news.what == readerDied || news.what == readerMoved
-	switch {
-	case news.key.Attempt < r.retries[index].attempt: // the other end's news came first
-		return
-	case ofReader && doomed(&spec, news.key): // its sender opens the next attempt by itself
-		return
-	case !c.hosts[spec.Src].harmed && !c.hosts[spec.Dst].harmed:
-		return
+// hearConnection opens a connection again that was refused or has broken, if a fault explains that and the coflow is not sealed.
+func (c *control) hearConnection(r *run, index int, attempt uint32, what taskEvent) {
+	spec := r.flow(index)
+	if what == senderFailed {
+		r.broke = true
+	} else {
+		r.connecting--
 	}
-	if news.what == readerMoved {
+	switch {
+	case what == tunnelOpened:
+		r.entrances[spec.Src] = true
+	case r.seal != nil || r.finished[index] || r.sealsFirst && what == senderFailed:
+	case c.hosts[spec.Src].interrupted || c.hosts[spec.Dst].interrupted:
+		r.connecting++
+		c.retry(r, index, attempt+1, false)
+	default:
+		r.gaveUp = true
+	}
+}
+
+// retry launches a flow's next attempt after a pause, on hosts that are up.
+func (c *control) retry(r *run, index int, attempt uint32, movesReader bool) {
+	spec := *r.flow(index)
+	if movesReader {
 		left := spec.Dst
 		c.place(&spec, func(h coflow.Host) bool { return h == left || c.isDown(h) })
 	}
@@ -182,11 +212,11 @@ func (c *control) retryTask(r *run, news taskNews) {
 	if r.retries == nil {
 		r.retries = map[int]retry{}
 	}
-	next := retry{news.key.Attempt + 1, &spec}
-	r.retries[index] = next
+	r.retries[index] = retry{attempt, &spec}
+	delete(r.finished, index)
 	c.after(c.between(minRetryPause, maxRetryPause), func() {
 		if c.runs[r.id] == r {
-			c.launch(r, index, next.attempt)
+			c.launch(r, index, attempt)
 		}
 	})
 }
@@ -201,8 +231,8 @@ func (c *control) conclude(r *run, got registry.Coflow, err error) {
 			c.after(exactWithin, func() { c.lookUp(id) })
 		}
 	}
-	// Connections in place outlive an agent, so a job may know more than its coflow shows.
-	complete := err == nil && (got.State == coflow.Complete || got.State == coflow.Unverified && r.inPlace && r.read == len(r.spec.Flows))
+	// A job that has sealed first could not pass its receivers' word on, so it knows more than its coflow shows.
+	complete := err == nil && (got.State == coflow.Complete || got.State == coflow.Unverified && r.sealsFirst && r.hasEveryWord())
 	if !complete && r.job.runs < c.mostRuns() {
 		c.begin(r.job)
 		return

@@ -70,6 +70,7 @@ func (c *control) leaderlessUntil(end coflow.Time) coflow.Time {
 func (c *control) noticeHostFault(f fault.Fault, change int) {
 	h := &c.hosts[f.Target]
 	h.harmed = h.harmed || f.CostsTasks()
+	h.interrupted = h.interrupted || f.Kind.KillsHost() || f.Kind.StopsAgent() || f.Kind == fault.PauseAgent
 	if f.Kind.KillsHost() || f.Kind.StopsAgent() {
 		c.loseHomes(coflow.Host(f.Target))
 	}

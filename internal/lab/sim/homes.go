@@ -57,13 +57,14 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	if r.home == nil {
 		return false
 	}
-	r.young = r.home.account.Admit(c.now, home.Registration{Width: len(reg.Hosts)})
+	r.young = r.home.account.Admit(c.now, home.Registration{Width: len(reg.Hosts), IsEntrance: len(reg.Entrances) > 0})
 	if r.young == nil {
 		return false
 	}
 	ticket, _ := r.young.Ticket()
 	reg.ID, reg.Arrival, reg.Turnover = ticket.Coflow, ticket.Arrival, plan.Turnover(ticket.Turnover)
-	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name, Home: &r.home.host}
+	call := c.registerCall(reg)
+	call.Home = &r.home.host
 	provisional := call // It acknowledges nothing, and may take effect at any later time.
 	provisional.Start, provisional.End, provisional.Result, provisional.Reason = c.now, c.now, record.Errored, "provisional"
 	c.history.AddCall(provisional)
@@ -94,7 +95,7 @@ func (c *control) redeemed(r *run, got registry.Coflow, err error) {
 	}
 	r.job.outcome.Coflow = r.id
 	if r.sealedTooSoon {
-		c.sealIfReady(r)
+		c.sendSeal(r)
 	}
 	c.awaitEnd(r)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -226,6 +225,9 @@ func (c *control) begin(j *job) {
 		hosts = nil
 	}
 	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Job: j.spec.Job, Hosts: slices.Compact(hosts)}
+	if r.tunnels {
+		reg.Entrances = []coflow.Host{c.Workload.Driver(j.spec.Tenant)} // Any one opens connections on every host.
+	}
 	if !c.admitAtHome(r, reg) {
 		c.register(reg, func(got registry.Coflow, err error) { c.admitted(r, got, err) })
 	}
@@ -233,12 +235,16 @@ func (c *control) begin(j *job) {
 
 // register registers a coflow with the leader, and repeats that until it has an answer.
 func (c *control) register(reg registry.Register, done func(registry.Coflow, error)) {
-	call := record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name}
+	call := c.registerCall(reg)
 	if c.late {
 		c.repeat(call, c.registerWithRetries(reg), done)
 	} else { // no copy outlives its attempt, so there is nothing to fence off
 		c.call(call, c.registration(reg), done)
 	}
+}
+
+func (c *control) registerCall(reg registry.Register) record.Call {
+	return record.Call{Op: record.Register, Tenant: c.Workload.Tenants[reg.Tenant].Name, Name: reg.Name, Entrances: len(reg.Entrances) > 0}
 }
 
 // registration is what the leader does with a request to register.
@@ -284,51 +290,19 @@ func (c *control) awaitEnd(r *run) {
 	c.wait(r.id, record.Wait, coflow.State.Ended, func(got registry.Coflow, err error) { c.conclude(r, got, err) })
 }
 
-// wave opens the flows whose time has come, and seals after the last.
+// wave opens the flows whose time has come.
 func (c *control) wave(r *run) {
 	for ; r.launched < len(r.spec.Flows); r.launched++ {
 		if opens := r.start + r.spec.Flows[r.launched].After; opens > c.now {
 			c.agenda.add(opens, func() { c.wave(r) })
 			return
 		}
+		if r.tunnels {
+			r.connecting++
+		}
 		c.launch(r, r.launched, 0)
 	}
 	c.sealIfReady(r)
-}
-
-// sealIfReady seals a run once its last flow is launched. A job that uses tunnels also waits until it has connected
-// through each, since a sealed coflow takes no more of them.
-func (c *control) sealIfReady(r *run) {
-	if r.launched < len(r.spec.Flows) || r.connecting > 0 {
-		return
-	}
-	call := record.Call{Op: record.Seal, Coflow: r.id, Flows: r.sealedFlows()}
-	seal := coflow.Seal{Flows: coflow.FirstFlows(call.Flows)}
-	if r.tunnels {
-		seal = coflow.Seal{Tunnels: len(r.entrances) > 0, Hosts: slices.Sorted(maps.Keys(r.entrances))}
-	}
-	c.seal(r, call, seal)
-}
-
-// sealedFlows is how many flows a run's seal lists. A seal lists no tunnels, and is empty if all of them were refused.
-func (r *run) sealedFlows() int {
-	if r.tunnels {
-		return 0
-	}
-	return len(r.spec.Flows)
-}
-
-func (c *control) seal(r *run, call record.Call, seal coflow.Seal) {
-	provisional := r.provisional
-	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: r.id, Seal: seal}), func(_ registry.Coflow, err error) {
-		switch {
-		case !provisional || !errors.Is(err, registry.ErrNotFound):
-		case r.provisional: // Its registration was lost with a leader, and the client repeats the seal after that.
-			r.sealedTooSoon = true
-		default:
-			c.sealIfReady(r)
-		}
-	})
 }
 
 func (c *control) finish(j *job, complete bool) {
@@ -366,7 +340,7 @@ func (c *control) lookUp(id coflow.ID) {
 // race seals and cancels a coflow at nearly the same time, to give the audit an order to find.
 func (c *control) race(id coflow.ID) {
 	admin := registry.Caller{Admin: true}
-	c.call(record.Call{Op: record.Seal, Coflow: id}, propose(registry.Seal{By: admin, Coflow: id}), nil)
+	c.sealCoflow(id, coflow.Seal{}, nil)
 	c.after(c.between(0, 2*c.Commit+c.hop), func() {
 		c.call(record.Call{Op: record.Cancel, Coflow: id}, propose(registry.Cancel{By: admin, Coflow: id, Reason: "a probe"}),
 			func(registry.Coflow, error) { c.lookUp(id) })

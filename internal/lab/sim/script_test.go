@@ -329,7 +329,7 @@ type scriptedJob struct {
 }
 
 // admit registers a coflow, and calls then once it is active. When the coflow has ended, it calls ended.
-func (s *script) admit(tenant string, then func(*scriptedJob), ended func()) {
+func (s *script) admit(tenant string, then func(*scriptedJob), ended func(), entrances ...coflow.Host) {
 	s.open++
 	s.names++
 	id := slices.IndexFunc(s.Workload.Tenants, func(t workload.Tenant) bool { return t.Name == tenant })
@@ -352,7 +352,7 @@ func (s *script) admit(tenant string, then func(*scriptedJob), ended func()) {
 		})
 		then(j)
 	}
-	s.register(registry.Register{Tenant: coflow.Tenant(id), Name: fmt.Sprint("job-", s.names)}, admitted)
+	s.register(registry.Register{Tenant: coflow.Tenant(id), Name: fmt.Sprint("job-", s.names), Entrances: entrances}, admitted)
 }
 
 // shuffle is a coflow that is sealed at once.
@@ -385,8 +385,7 @@ func (j *scriptedJob) sealWhen(now bool) {
 }
 
 func (j *scriptedJob) seal() {
-	seal := registry.Seal{By: registry.Caller{Admin: true}, Coflow: j.id, Seal: coflow.Seal{Flows: coflow.FirstFlows(j.flows)}}
-	j.call(record.Call{Op: record.Seal, Coflow: j.id, Flows: j.flows}, propose(seal), nil)
+	j.sealCoflow(j.id, coflow.Seal{Flows: coflow.FirstFlows(j.flows)}, nil)
 }
 
 func (j *scriptedJob) cancel() {

@@ -100,12 +100,14 @@ func (c Config) Validate() error {
 // world is what all nodes share. Only its tickets change during a run, and each is added before any host can hear of its coflow.
 type world struct {
 	Config
-	settings coflow.Settings
-	hop      time.Duration
-	late     bool // some requests will arrive late
-	tickets  tickets
-	fabric   *fabric         // a node, which others touch only before the run
-	direct   []time.Duration // the delay of a control message without chaos
+	settings      coflow.Settings
+	hop           time.Duration
+	late          bool // some requests will arrive late
+	harsh         bool // See fault.Harsh.
+	readersReport bool // Those of streams tell their drivers when they have finished, since some may lose their output.
+	tickets       tickets
+	fabric        *fabric         // a node, which others touch only before the run
+	direct        []time.Duration // the delay of a control message without chaos
 
 	memberLinks [][Members]bool // see linksOf
 	impairments []impairment
@@ -190,6 +192,7 @@ func newSimulation(c Config) (*simulation, error) {
 	w.settings.Scale = c.Workload.Scale
 	w.memberLinks = linksOf(c)
 	w.direct = []time.Duration{w.hop}
+	w.harsh, w.readersReport = fault.Harsh(c.Faults), c.losesOutput()
 	w.late = fault.Has(c.Faults, fault.LateRequests)
 	if c.Record != "" {
 		if err := record.Prepare(c.Record); err != nil {
@@ -240,7 +243,7 @@ func (s *simulation) newMachine(id coflow.Host) *machine {
 	m.shard = s.engine.seat(int(id), m)
 	m.sink = s.audit.Host(id, m.clock)
 	m.app = record.NewApp(m.sink, func() coflow.Time { return m.local })
-	if fault.Harsh(s.Faults) { // otherwise every reader lives to confirm its flows again
+	if s.harsh { // otherwise every reader lives to confirm its flows again
 		m.agenda.add(warmUp, m.keepAcks)
 	}
 	m.deadReaders = map[coflow.FlowKey]bool{}
@@ -314,9 +317,8 @@ func (s *simulation) newControl() error {
 func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 	var looked, movedAt coflow.Time
 	var delivered coflow.Bytes
-	harsh := fault.Harsh(s.Faults)
 	patience := giveUpAfter
-	if harsh {
+	if s.harsh {
 		patience += abandonAfter
 	}
 	healedAt := s.healedAt()
@@ -342,7 +344,7 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		}
 		allEnded := c.arrived == len(c.outcomes) && c.open == 0 && now >= c.endedAt+coolDown
 		// A task may outlive its coflow, and then the audit must see whether it is ever told.
-		allEnded = allEnded && (tasks == 0 || !harsh)
+		allEnded = allEnded && (tasks == 0 || !s.harsh)
 		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil || c.raft.Violation != nil
 	}
 }

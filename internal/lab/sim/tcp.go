@@ -303,14 +303,17 @@ func (m *machine) endProgram(s *socket, how programState) {
 		return
 	case s.side == coflow.Ingress && s.program == transferring:
 		m.app.ReceiveEnded(s.key, how == succeeded)
+		if how == succeeded {
+			m.tellDriver(s.key, readerFinished)
+		}
 	case s.side == coflow.Ingress:
 	case s.program == awaitingClaim:
 		m.tellDriver(s.key, neverStarted)
 	default:
 		s.writer.over = true
 		m.app.SendEnded(s.key, how == succeeded)
-		if how == succeeded {
-			m.tellDriver(s.key, readToItsEnd)
+		if how != succeeded {
+			m.tellDriver(s.key, senderFailed)
 		}
 	}
 	s.program = how

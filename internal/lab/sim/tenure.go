@@ -212,7 +212,7 @@ func (m inPlaceShell) ReceiveEnded(in *host.Inbound, err error) {
 func (m inPlaceShell) Ended(id coflow.ID, state coflow.State) {
 	m.machine.Ended(id, state)
 	for _, s := range m.kernel.sockets {
-		if s.key.Coflow == id {
+		if s.key.Coflow == id && !state.Finished() {
 			m.closeSocket(s)
 		}
 	}

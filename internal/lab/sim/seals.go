@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
+)
+
+// A seal cannot change, so a job must choose its moment. It says only what its tasks have told it, and their news takes a trip.
+//
+//   - A job that seals first does so once it has launched its last flow, or opened its last connection. Any attempt at a
+//     stream will do for it. It cannot vouch for connections, and learns from its receivers whether it has succeeded.
+//   - Any other job of streams waits until each flow's reader has finished or has been replaced. It names the
+//     replacements, which have mostly yet to begin.
+//   - Any other job of connections replaces those that a fault breaks, and seals with its receivers' word.
+
+// sealing is what a run knows that bears on its seal.
+type sealing struct {
+	sealsFirst bool
+	connecting int                  // how many connections have been asked for, and are neither open nor refused yet
+	finished   map[int]bool         // the flows whose newest attempt's reader has said that it has everything
+	broke      bool                 // A connection has broken.
+	gaveUp     bool                 // No fault explains that, so the job does not make up for it.
+	entrances  map[coflow.Host]bool // the hosts that have opened a connection
+
+	seal          *coflow.Seal // nil until the job has made it
+	sealedTooSoon bool         // A leader that did not know the run has turned its seal down.
+}
+
+// losesOutput reports whether a reader may die after it has confirmed its flow.
+func (c Config) losesOutput() bool {
+	return fault.Has(c.Faults, fault.RetryHere) || fault.Has(c.Faults, fault.RetryElsewhere)
+}
+
+// sealsFirst chooses the usual way for a run's transport. Where faults make the other way differ, jobs take both in turn.
+func (c *control) sealsFirst(r *run) bool {
+	turn := r.job.index / 2 // Transports alternate too.
+	if r.tunnels {
+		return c.harsh && r.job.runs == 1 && turn%3 == 0
+	}
+	return !c.readersReport || turn%2 == 0
+}
+
+func (r *run) hasEveryWord() bool { return len(r.finished) == len(r.spec.Flows) }
+
+// knowsLastAttempts reports whether no reader is left that could lose a flow which has been delivered. Only first attempts do that.
+func (r *run) knowsLastAttempts() bool {
+	known := len(r.finished)
+	if known+len(r.retries) < len(r.spec.Flows) {
+		return false
+	}
+	for index := range r.retries {
+		if !r.finished[index] {
+			known++
+		}
+	}
+	return known == len(r.spec.Flows)
+}
+
+// sealIfReady seals a run if its moment has come.
+func (c *control) sealIfReady(r *run) {
+	switch {
+	case r.seal != nil || r.launched < len(r.spec.Flows) || r.connecting > 0: // A sealed coflow takes no more connections.
+		return
+	case r.tunnels && (r.sealsFirst || r.gaveUp):
+		r.seal = &coflow.Seal{Tunnels: true}
+	case r.tunnels && r.hasEveryWord():
+		r.seal = &coflow.Seal{Tunnels: true, Received: true, AcceptBroken: r.broke}
+	case r.tunnels:
+		return
+	case r.sealsFirst:
+		r.seal = &coflow.Seal{Flows: coflow.FirstFlows(len(r.spec.Flows))}
+	case r.knowsLastAttempts():
+		r.seal = &coflow.Seal{Flows: coflow.FirstFlows(len(r.spec.Flows)), Attempts: r.lastAttempts()}
+	default:
+		return
+	}
+	r.seal.Hosts = slices.Sorted(maps.Keys(r.entrances))
+	c.sendSeal(r)
+}
+
+func (r *run) lastAttempts() coflow.NamedAttempts {
+	last := map[coflow.FlowID]uint32{}
+	for index, again := range r.retries {
+		last[coflow.FlowID(index)] = again.attempt
+	}
+	return coflow.AttemptsOf(last)
+}
+
+func (c *control) sendSeal(r *run) {
+	provisional := r.provisional
+	c.sealCoflow(r.id, *r.seal, func(_ registry.Coflow, err error) {
+		switch {
+		case !provisional || !errors.Is(err, registry.ErrNotFound):
+		case r.provisional: // Its registration was lost with a leader, and the client repeats the seal after that.
+			r.sealedTooSoon = true
+		default:
+			c.sendSeal(r)
+		}
+	})
+}
+
+// sealCoflow makes and records the call. The seal's flows are numbered from 0.
+func (c *control) sealCoflow(id coflow.ID, s coflow.Seal, done func(registry.Coflow, error)) {
+	call := record.Call{Op: record.Seal, Coflow: id, Flows: int(s.Flows.Len()), Received: s.Received, AcceptBroken: s.AcceptBroken}
+	if len(s.Attempts) > 0 {
+		call.Attempts = map[coflow.FlowID]uint32{}
+	}
+	for _, named := range s.Attempts {
+		call.Attempts[named.Flow] = named.Number
+	}
+	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: id, Seal: s}), done)
+}
