@@ -191,25 +191,14 @@ type Seal struct {
 	Flows FlowSet
 	// Attempts are for those Flows of which not just any attempt will do. Only the leader needs them.
 	Attempts NamedAttempts
-	// Tunnels adds every tunnel that an agent has taken for the coflow by the time it learns of the seal.
+	// Tunnels says that the coflow has connections, which only the job's word acknowledges.
 	Tunnels bool
-	// Hosts are those on which a tunnel's entrance may have been opened, in order. A tunnel needs no coordinator, so the
-	// leader cannot know them by itself: if none are named, it must hear from every host of the cluster. So it must if
-	// the registry has added AnyHost, unless the seal says Received.
-	Hosts []Host
-	// AcceptBroken turns a known loss into a doubt. The job has retried what broke, or has its answer.
-	AcceptBroken bool
-	// Strict are the Hosts for which AcceptBroken does not hold yet, in order. Other callers have registered the coflow's
-	// name there, and must give that word themselves. The registry fills it in.
-	Strict []Host
-	// Received is the whole job's word that its receivers have everything. It removes every doubt.
-	Received bool
-	// Vouched are the hosts whose only callers have given that word for themselves, in order. The registry fills it in.
-	Vouched []Host
+	// AcceptBroken says that the job has made up for any connection that broke, and Received that its receivers have everything.
+	// If several callers share the coflow's name, these say what all have said who have sealed.
+	AcceptBroken, Received bool
+	// Partial says that some such caller has yet to seal. The registry fills it in.
+	Partial bool
 }
 
-// AcceptsLossOn reports whether AcceptBroken holds for a host.
-func (s *Seal) AcceptsLossOn(h Host) bool {
-	_, strict := slices.BinarySearch(s.Strict, h)
-	return s.AcceptBroken && !strict
-}
+// HasWord reports whether the whole job has said that its receivers have everything.
+func (s *Seal) HasWord() bool { return s.Received && !s.Partial }

@@ -94,6 +94,8 @@ func (c call) write(command registry.Command, done reply) {
 		c.submit(command, answer)
 	case registry.Redeem:
 		c.submitRedemption(command, answer)
+	case registry.Seal:
+		c.submitSeal(command, answer)
 	default:
 		c.submit(command, answer)
 	}
@@ -183,10 +185,9 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		if err != nil {
 			return registry.Coflow{}, nil, err
 		}
-		entrances = r.Setup().WithAnyEntrance(entrances, request.AnyEntrance)
 		if found, exists := r.Named(tenant, request.Name); exists {
 			again := registry.Register{Tenant: tenant, Name: request.Name, Entrances: entrances, Caller: request.Caller, Generation: generation}
-			if !r.AddsEntrance(again) {
+			if !r.AddsCaller(again) {
 				return found, nil, nil
 			}
 			if err := cmp.Or(r.Check(wallTime(), again), r.RoomForHosts(again)); err != nil {
@@ -223,28 +224,6 @@ func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
 	return hosts, nil
 }
 
-// sealsHosts is like hostsNamed, but also takes the names of hosts that were removed while coflows were unfinished.
-func (c call) sealsHosts(names []string) ([]coflow.Host, error) {
-	setup := c.term.Setup()
-	hosts, err := hostsNamed(setup, names)
-	if err == nil {
-		return hosts, nil
-	}
-	var departed map[string]coflow.Host
-	c.term.state.read(func(r *registry.Registry) { departed = r.Departed() })
-	var present []string
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		_, listed := setup.HostNamed(name)
-		if id, gone := departed[name]; gone && !listed {
-			hosts = append(hosts, id)
-		} else {
-			present = append(present, name)
-		}
-	}
-	others, err := hostsNamed(setup, present)
-	return append(hosts, others...), err
-}
-
 func (s coflowService) Seal(ctx context.Context, request *apiv1.SealRequest) (*apiv1.SealResponse, error) {
 	return s.sealed(await(ctx, call.seal, request))
 }
@@ -259,16 +238,14 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	id := coflow.ID(request.Id)
 	flows, err := flowsOf(request)
 	attempts := coflow.AttemptsOf(request.Attempts)
-	request.Ranges, request.Attempts = nil, nil // They take many times their encoded size, and a wait may keep the request for minutes.
+	request.Ranges, request.Attempts, request.Hosts = nil, nil, nil // They take many times their encoded size, and a wait may keep the request for minutes.
 	maxDelay, badTimeout := waitTimeout(request.Wait)
-	hosts, unknownHost := c.sealsHosts(request.Hosts)
-	if err := cmp.Or(err, badTimeout, unknownHost); err != nil {
+	if err := cmp.Or(err, badTimeout); err != nil {
 		done(registry.Coflow{}, err)
 		return nil
 	}
-	slices.Sort(hosts)
 	seal := registry.Seal{By: c.by, Caller: request.Caller, Coflow: id, Seal: coflow.Seal{
-		Flows: flows, Attempts: attempts, Tunnels: request.Tunnels, Hosts: slices.Compact(hosts), AcceptBroken: request.AcceptBroken, Received: request.Received,
+		Flows: flows, Attempts: attempts, Tunnels: request.Tunnels, AcceptBroken: request.AcceptBroken, Received: request.Received,
 	}}
 	var w *waiter
 	if request.Wait != nil {
@@ -285,15 +262,10 @@ func (c call) writeSeal(seal registry.Seal, w *waiter, done reply) (abandon func
 		done, abandon = c.startWaitWithSeal(w, done)
 	}
 	c.readOrWrite(done, func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
-		seal := seal
 		found, err := r.CheckSeal(seal)
-		if errors.Is(err, registry.ErrConflict) { // It may be a repeat, from before one of its hosts was replaced.
-			seal = r.WithFormerNumbers(seal)
-			found, err = r.CheckSeal(seal)
-		}
 		if isProvisional && errors.Is(err, registry.ErrNotFound) { // The registration is ahead of the seal in the log.
 			found.Tenant = c.by.Tenant
-		} else if err == nil && found.Sealed && r.SpeaksForMore(seal) {
+		} else if err == nil && found.Sealed && r.AddsToSeal(seal) {
 			return found, seal, nil
 		} else if err != nil || found.Sealed {
 			return found, nil, err

@@ -33,7 +33,6 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	}
 	hosts, _ := hostsNamed(setup, request.Hosts) // The ticket holds even if one of the stated hosts has left since.
 	entrances, unknown := hostsNamed(setup, request.Entrances)
-	entrances = setup.WithAnyEntrance(entrances, claims.AnyEntrance)
 	reg := registry.Register{
 		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
 		Caller: request.Caller, Turnover: plan.Turnover(max(claims.Turnover, request.Turnover)), Arrival: claims.Arrival, Job: request.Job,

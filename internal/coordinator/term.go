@@ -88,6 +88,7 @@ type term struct {
 	quotasGiven  atomic.Int64
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
 	keptAlive    sync.Map // the IDs that keepAlive has noted
+	vouchedSeals batches[vouchedSeal]
 	lateTickets  batches[lateTicket]
 	checks       leadershipChecks
 	configuring  sync.Mutex // allows one change of the setup at a time
@@ -280,8 +281,6 @@ func (t *term) takeTurn(beforePlan bool) {
 			func(earlier []plan.Change) { t.take(clock.Now(), plan.Turn{Changes: earlier}) },
 			func(task plannerTask) { task(p, clock.Now()) })
 		t.take(clock.Now(), plan.Turn{Changes: changes, Reports: reports, BeforePlan: beforePlan})
-		heard := clock.Now()
-		p.Inquire(heard, t.leaseSender(heard))
 	})
 }
 

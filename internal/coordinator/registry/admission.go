@@ -74,7 +74,7 @@ type Register struct {
 	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
-	Entrances []coflow.Host // where the caller may open tunnels; a retry adds its own to the coflow's
+	Entrances []coflow.Host // With any, the coflow is for connections. See callers.go.
 	Caller    uint64        // tells this caller from others who share the name, unless it is 0
 
 	Generation coflow.Generation // must be the tenant's, unless it is 0
@@ -122,8 +122,8 @@ func (r *Registry) Check(now coflow.Time, reg Register) error {
 	}
 	a := r.tenants[tenant.ID]
 	c := a.named(reg.Name)
-	if c != nil && c.Sealed && !c.State.Ended() && c.lacksEntrance(reg) {
-		return fmt.Errorf("%w: coflow %d is sealed, and would not wait for this host's tunnels: register under a new name", ErrConflict, c.ID)
+	if c != nil && !c.State.Ended() {
+		return r.checkCaller(c, reg)
 	}
 	if c != nil || reg.ID != 0 {
 		return nil
@@ -155,7 +155,7 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	a := r.tenants[reg.Tenant]
 	if c := a.named(reg.Name); c != nil {
-		r.registerAgain(c, reg)
+		r.addCaller(c, reg)
 		return c.Coflow, nil
 	}
 	if reg.ID > r.lastID || reg.ID != 0 && r.record(reg.ID) != nil {
@@ -177,18 +177,6 @@ func (reg Register) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	return c.Coflow, nil
 }
 
-// registerAgain takes the entrances of a further caller who holds a coflow's name.
-func (r *Registry) registerAgain(c *record, reg Register) {
-	if r.AddsEntrance(reg) {
-		r.countLists(c, -1)
-		c.registerAgain(reg)
-		r.countLists(c, +1)
-		if c.Sealed && c.State == coflow.Active {
-			r.observer.Seal(c.ID, c.live.seal)
-		}
-	}
-}
-
 // add makes the record of a new coflow, which is neither queued nor admitted yet.
 func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 	if reg.ID == 0 {
@@ -205,7 +193,7 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 		r.clock = max(r.clock+1, reg.Arrival)
 		c.Arrival = r.clock
 	}
-	c.addEntrances(reg)
+	r.addFirstCaller(c, reg)
 	c.Job, c.Expected = reg.Job, a.jobs.expect(reg.Job)
 	r.raiseService(now, c, reg.Service)
 	c.live.progress.WithSums = reg.Service
@@ -307,8 +295,6 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Inherited: inherited,
 		Turnover:  c.Turnover,
 		Revived:   c.live.revived,
-
-		AssumesAnyHost: c.assumesAnyHost(),
 	})
 	if c.Sealed {
 		r.observer.Seal(c.ID, c.live.seal)
@@ -320,8 +306,7 @@ func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
 	return coflow.Ticket{
 		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
-		Turnover: uint32(c.Turnover), HostsGone: s.hostsGone(), Arrival: c.Arrival, Entrances: c.listed,
-		AnyEntrance: c.anyEntrance,
+		Turnover: uint32(c.Turnover), Arrival: c.Arrival, AnyEntrance: c.HasEntrance,
 	}
 }
 

@@ -47,32 +47,6 @@ func (r *Registry) noteDepartures(c Configure) {
 	r.departures = all[max(len(all)-maxDepartures, 0):]
 }
 
-// Departed returns the last removed host of each name, as far as an unfinished coflow may have used it.
-func (r *Registry) Departed() map[string]coflow.Host {
-	named := make(map[string]coflow.Host, len(r.departures))
-	for _, d := range r.departures {
-		named[d.name] = d.host
-	}
-	return named
-}
-
-// WithFormerNumbers returns a seal with the numbers that its hosts' names had when its coflow was registered.
-func (r *Registry) WithFormerNumbers(s Seal) Seal {
-	hosts := slices.Clone(s.Seal.Hosts)
-	slices.Sort(hosts)
-	former, c := slices.Clone(hosts), r.record(s.Coflow)
-	for _, d := range slices.Backward(r.departures) {
-		if h, named := r.setup.HostNamed(d.name); named && c != nil && c.order() < d.before {
-			if i, sealed := slices.BinarySearch(hosts, h.ID); sealed {
-				former[i] = d.host
-			}
-		}
-	}
-	slices.Sort(former)
-	s.Seal.Hosts = former
-	return s
-}
-
 // cluster is what a planner is configured with.
 func (r *Registry) cluster() plan.Cluster {
 	c := r.setup.cluster()

@@ -127,7 +127,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return decodeFence(kind.Fence)
 	case *storev1.Command_Seal:
 		c := kind.Seal
-		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal), Caller: c.Caller}
+		return Seal{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Seal: d.seal(c.Seal), Caller: c.Caller, hosts: convert[coflow.Host](c.Seal.GetHosts())}
 	case *storev1.Command_Cancel:
 		c := kind.Cancel
 		return Cancel{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Reason: c.Reason}
@@ -204,16 +204,16 @@ func decodeReserve(x *storev1.Reserve) Reserve {
 func encodeSeal(s coflow.Seal) *storev1.Seal {
 	return &storev1.Seal{
 		Attempts: encodeAttempts(s.Attempts),
-		Flows:    encodeFlows(s.Flows), Tunnels: s.Tunnels, Hosts: convert[uint32](s.Hosts), AcceptBroken: s.AcceptBroken,
-		Strict: convert[uint32](s.Strict), Received: s.Received, Vouched: convert[uint32](s.Vouched),
+		Flows:    encodeFlows(s.Flows), Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken,
+		Received: s.Received, Partial: s.Partial,
 	}
 }
 
 func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
 	return coflow.Seal{
 		Attempts: d.attempts(s.GetAttempts()),
-		Flows:    d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), Hosts: convert[coflow.Host](s.GetHosts()), AcceptBroken: s.GetAcceptBroken(),
-		Strict: convert[coflow.Host](s.GetStrict()), Received: s.GetReceived(), Vouched: convert[coflow.Host](s.GetVouched()),
+		Flows:    d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), AcceptBroken: s.GetAcceptBroken(),
+		Received: s.GetReceived(), Partial: s.GetPartial(),
 	}
 }
 
@@ -304,7 +304,7 @@ func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 
 func encodeTally(r verdict.Record) *storev1.Tally {
 	return &storev1.Tally{
-		Host: uint32(r.Host), Outcome: uint32(r.Outcome), Cause: r.Cause, Bytes: int64(r.Bytes), Answered: r.Answered, Version: r.Version,
+		Host: uint32(r.Host), Outcome: uint32(r.Outcome), Cause: r.Cause, Bytes: int64(r.Bytes),
 	}
 }
 
@@ -313,7 +313,7 @@ func (d *decoder) tally(t *storev1.Tally) verdict.Record {
 	if tally.Outcome == coflow.Clean && tally.Cause != "" { // Protocol 11 stored a loss so.
 		tally.Outcome = coflow.Lost
 	}
-	return verdict.Record{Host: coflow.Host(t.Host), Tally: tally, Answered: t.Answered, Version: t.Version}
+	return verdict.Record{Host: coflow.Host(t.Host), Tally: tally}
 }
 
 func (d *decoder) marks(numbers []uint64) []plan.Watermark {

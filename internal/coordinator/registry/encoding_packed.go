@@ -109,24 +109,29 @@ const (
 	sealedTunnels
 	sealedAcceptBroken
 	sealedReceived
+	sealedSettled
+	sealedPartial
 )
 
 func appendSeal(dst []byte, c Seal) []byte {
 	s := &c.Seal
-	dst = appendNumbers(dst, bitsOf(c.By.Admin, s.Tunnels, s.AcceptBroken, s.Received), uint64(c.By.Tenant), uint64(c.Coflow), c.Caller)
-	return appendList(appendList(appendList(appendRanges(dst, s.Flows), s.Hosts), s.Strict), s.Vouched)
+	dst = appendNumbers(dst, bitsOf(c.By.Admin, s.Tunnels, s.AcceptBroken, s.Received, c.Settled, s.Partial), uint64(c.By.Tenant), uint64(c.Coflow), c.Caller)
+	return appendNumbers(appendList(appendRanges(dst, s.Flows), c.hosts), 0, 0)
 }
 
 func (u *unpacker) seal() Seal {
 	flags := u.number()
-	return Seal{
+	s := Seal{
 		By: Caller{coflow.Tenant(u.upTo(math.MaxUint32)), flags&sealedByAdmin != 0}, Coflow: coflow.ID(u.number()), Caller: u.number(),
 		Seal: coflow.Seal{
-			Flows: u.ranges(roomFor[coflow.FlowRange](u)),
-			Hosts: unpackList[coflow.Host](u), Strict: unpackList[coflow.Host](u), Vouched: unpackList[coflow.Host](u),
+			Flows:   u.ranges(roomFor[coflow.FlowRange](u)),
 			Tunnels: flags&sealedTunnels != 0, AcceptBroken: flags&sealedAcceptBroken != 0, Received: flags&sealedReceived != 0,
+			Partial: flags&sealedPartial != 0,
 		},
+		Settled: flags&sealedSettled != 0, hosts: unpackList[coflow.Host](u),
 	}
+	_, _ = unpackList[coflow.Host](u), unpackList[coflow.Host](u) // No leader has ever filled these two lists.
+	return s
 }
 
 func appendEnd(dst []byte, endings End) []byte {

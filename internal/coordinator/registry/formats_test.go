@@ -16,6 +16,9 @@ type logEntry struct {
 	Command Command
 }
 
+// dropped are the fields with which hosts proved connections, up to protocol 13. See older_seals.go for what is read in their place.
+var dropped = []string{".Strict", ".Unspoken", ".Vouched", ".seal.Hosts", ".Answered", "Tallies[0].Version", ".soleCallers", ".olderTickets", ".listed", ".anyEntrance"}
+
 func pinCommand[C Command](t *testing.T, name string) { pinExample(t, name, compattest.Filled[C]()) }
 
 // usualCheckpoint has only what is packed.
@@ -46,7 +49,7 @@ func pinExample[C Command](t *testing.T, name string, example C) {
 			t.Errorf("an entry of the kind %s is now read as a %T", name, e.Command)
 		}
 		return e, err
-	})
+	}, dropped...)
 }
 
 func TestFormatsArePinned(t *testing.T) {
@@ -80,7 +83,7 @@ func TestFormatsArePinned(t *testing.T) {
 
 	live := &record{entrances: []coflow.Host{1023}, Coflow: compattest.Filled[Coflow](), digest: 1001, live: &liveState{
 		hosts: []coflow.Host{1002}, idle: 1003, seal: compattest.Filled[coflow.Seal](), progress: compattest.Filled[plan.Progress](),
-		asked: []Reading{{1011, 1012}}, revived: true, olderTickets: true, soleCallers: []soleCaller{{1014, 1015}},
+		asked: []Reading{{1011, 1012}}, revived: true, callers: callers{{1015, true, true, true}},
 	}}
 	live.Turnover = 1013
 	snapshot := &Snapshot{
@@ -92,5 +95,5 @@ func TestFormatsArePinned(t *testing.T) {
 		usage: []Usage{{1026, "tenant", "application", 1027}}, archives: []endedRun{{1028, [][]byte{appendEnded(nil, &ended)}}},
 	}
 	snapshot.setup.protocol = compat.Newest
-	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot)
+	compattest.Pin(t, "snapshot", snapshot, (*Snapshot).Encode, decodeSnapshot, dropped...)
 }

@@ -2,9 +2,7 @@ package registry
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"hash/crc64"
 	"iter"
 	"math"
 	"time"
@@ -44,12 +42,8 @@ type Coflow struct {
 	// AcceptBroken is that of the seal. It outlasts the seal, since it tells clients what Unverified means to the job.
 	// An ending that it does not cover clears it.
 	AcceptBroken bool
-	HasEntrance  bool          // A registration has named one.
+	HasEntrance  bool          // It was registered for connections.
 	Turnover     plan.Turnover // until it ends; see plan.Admission
-
-	// Until it ends, these are what its ticket says of its entrances.
-	listed      coflow.ListedEntrances
-	anyEntrance bool
 
 	Arrival                           coflow.Arrival
 	RegisteredAt, AdmittedAt, EndedAt coflow.Time
@@ -70,8 +64,8 @@ type record struct {
 	charged   *ledgerRow   // where its last bytes went, if that is known
 	openBytes coflow.Bytes // of its progress, or 0 if that is not known
 
-	// entrances are the sorted hosts at which the coflow's registrations may open tunnels. The seal fixes them. They outlast
-	// the coflow's end, so that a later participant's seal still reads as a retry. Snapshots share the slice.
+	// entrances are the sorted hosts that the coflow's registrations have named as such. They limit no ticket. A new one shows a
+	// new caller, and an older seal's digest covers them.
 	entrances []coflow.Host
 }
 
@@ -84,8 +78,7 @@ type liveState struct {
 	asked    []Reading // See Register.
 	revived  bool      // See plan.Admission.
 
-	olderTickets bool         // See plan.Admission.
-	soleCallers  []soleCaller // by host
+	callers callers
 }
 
 // A Caller is the one on whose behalf a coflow is read or changed.
@@ -108,114 +101,6 @@ func (r *Registry) find(by Caller, id coflow.ID) (*record, error) {
 		kind = ErrForeign
 	}
 	return nil, fmt.Errorf("%w: you have no coflow %d, or it ended too long ago to be kept", kind, id)
-}
-
-// Seal closes a coflow to further flows. The same seal again is a retry, and succeeds.
-type Seal struct {
-	By     Caller
-	Coflow coflow.ID
-	Seal   coflow.Seal
-	Caller uint64 // as in Register. Unless it is 0, the seal's Received speaks only for that caller.
-
-	flowsAlone bool // It is from before firstWithEntrances, and must replay as it was applied then.
-}
-
-var sealTable = crc64.MakeTable(crc64.ECMA)
-
-// digest is kept on disk, so it must stay the same for every seal that an earlier release could make. Protobuf does not
-// promise equal bytes across releases.
-func (s Seal) digest() uint64 {
-	var text []byte
-	if len(s.Seal.Attempts) > 0 { // No seal has that many ranges, so no text without attempts begins so.
-		text = appendList(appendNumbers(text, math.MaxUint64), encodeAttempts(s.Seal.Attempts))
-	}
-	text = binary.AppendUvarint(text, uint64(len(s.Seal.Flows)))
-	for _, bound := range encodeFlows(s.Seal.Flows) {
-		text = binary.AppendUvarint(text, bound)
-	}
-	switch {
-	case s.Seal.AcceptBroken:
-		text = append(text, 2)
-	case s.Seal.Tunnels:
-		text = append(text, 1)
-	default:
-		return crc64.Checksum(append(text, 0), sealTable) // Its hosts are not the job's.
-	}
-	for _, h := range s.Seal.Hosts {
-		text = binary.AppendUvarint(text, uint64(h))
-	}
-	return crc64.Checksum(text, sealTable)
-}
-
-// CheckSeal returns the error that applying s would give, or else the coflow as it is.
-func (r *Registry) CheckSeal(s Seal) (Coflow, error) {
-	switch {
-	case !s.Seal.Flows.Valid():
-		return Coflow{}, fmt.Errorf("%w seal: flows are numbered below 2^63, in sorted ranges that do not touch", ErrInvalid)
-	case len(s.Seal.Flows) > MaxSealRanges:
-		return Coflow{}, fmt.Errorf("%w seal: it has %d ranges of flows and may have %d: number the flows densely",
-			ErrInvalid, len(s.Seal.Flows), MaxSealRanges)
-	case len(s.Seal.Hosts) > 0 && !s.Seal.Tunnels:
-		return Coflow{}, fmt.Errorf("%w seal: its hosts say where tunnels were opened, so name them only in a seal of tunnels", ErrInvalid)
-	case s.Seal.AcceptBroken && !s.Seal.Tunnels:
-		return Coflow{}, fmt.Errorf("%w seal: only a seal of tunnels can accept broken connections", ErrInvalid)
-	case s.Seal.Received && !s.Seal.Tunnels:
-		return Coflow{}, fmt.Errorf("%w seal: only a seal of tunnels can say that its receivers have everything", ErrInvalid)
-	case s.Seal.Flows.Len() > plan.MaxFlows:
-		return Coflow{}, fmt.Errorf("%w seal: it names %d flows and may name %d: divide the work among several coflows",
-			ErrInvalid, s.Seal.Flows.Len(), plan.MaxFlows)
-	}
-	if err := checkAttempts(s.Seal); err != nil {
-		return Coflow{}, err
-	}
-	c, err := r.find(s.By, s.Coflow)
-	switch {
-	case err != nil:
-		return Coflow{}, err
-	case c.Sealed && c.digest != c.withEntrances(s).digest():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already sealed with other flows, attempts or hosts, or with another rule for broken connections: a seal cannot change, so send the rest in a new coflow", ErrConflict, c.ID)
-	case !c.Sealed && c.State.Ended():
-		return Coflow{}, fmt.Errorf("%w: coflow %d is already %v: %s", ErrConflict, c.ID, c.State, c.Reason)
-	}
-	return c.Coflow, nil
-}
-
-func checkAttempts(s coflow.Seal) error {
-	switch {
-	case len(s.Attempts) > MaxAttempts:
-		return fmt.Errorf("%w seal: it names attempts of %d flows and may name %d: name only those that replace a delivered one, or send them in a new coflow",
-			ErrInvalid, len(s.Attempts), MaxAttempts)
-	case !s.Attempts.Valid():
-		return fmt.Errorf("%w seal: its attempts must be above 0, and sorted by flow", ErrInvalid)
-	}
-	for _, named := range s.Attempts {
-		if !s.Flows.Has(named.Flow) {
-			return fmt.Errorf("%w seal: it names attempt %d of flow %d, but not that flow: add it to the seal's flows", ErrInvalid, named.Number, named.Flow)
-		}
-	}
-	return nil
-}
-
-func (s Seal) apply(r *Registry, _ coflow.Time) (Coflow, error) {
-	found, err := r.CheckSeal(s)
-	if err != nil || found.Sealed && !r.SpeaksForMore(s) {
-		return found, err
-	}
-	c := r.live[s.Coflow]
-	s.Seal = c.sealAfter(s)
-	if !c.Sealed { // A redemption may change the hosts later.
-		c.digest = s.digest()
-	}
-	c.Sealed = true
-	c.Flows = s.Seal.Flows.Len()
-	r.countLists(c, -1)
-	c.live.seal = s.Seal
-	r.countLists(c, +1)
-	c.Tunnels, c.AcceptBroken = s.Seal.Tunnels, s.Seal.AcceptBroken
-	if c.State == coflow.Active {
-		r.observer.Seal(c.ID, s.Seal)
-	}
-	return c.Coflow, nil
 }
 
 // Cancel ends a coflow, unless it has ended already.
@@ -272,7 +157,7 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	}
 	r.raiseService(now, c, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
-	c.live, c.Turnover, c.listed, c.anyEntrance = nil, 0, coflow.ListedEntrances{}, false
+	c.live, c.Turnover = nil, 0
 	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
 	delete(a.unfinished, c.Name)

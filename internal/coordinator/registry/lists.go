@@ -7,7 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
-// Callers give the registry lists: a seal has ranges and hosts, and a registration has hosts. Those of unfinished coflows
+// Callers give the registry lists: a seal has ranges, and registrations have hosts and callers. Those of unfinished coflows
 // come from two pools, by the rule of package budget. Only a leader asks for room, before it proposes a command, so a
 // command that is in the log always takes effect.
 //
@@ -22,10 +22,11 @@ const (
 
 // These sizes are in ranges, of 16 bytes each.
 const (
-	listPool      = 9 << 19
-	listReserve   = 4 * MaxSealRanges
-	freeRanges    = 16 // of each list, so that a narrow job which numbers its flows densely is never refused
-	hostsPerRange = 4
+	listPool       = 9 << 19
+	listReserve    = 4 * MaxSealRanges
+	freeRanges     = 16 // of each list, so that a narrow job which numbers its flows densely is never refused
+	hostsPerRange  = 4
+	hostsPerCaller = hostsPerRange
 )
 
 // maxEndedEntrances bounds the entrances of one tenant's ended coflows. Beyond it the oldest coflows are forgotten.
@@ -40,8 +41,8 @@ func chargeFor(ranges, hosts int) int { return max(ranges+hosts/hostsPerRange-fr
 // lists, or to the coflow's state, must come between the two.
 func (r *Registry) countLists(c *record, sign int) {
 	for pool, charge := range [...]int{
-		seals:         chargeFor(len(c.live.seal.Flows)+len(c.live.seal.Attempts), len(c.live.seal.Hosts)),
-		registrations: chargeFor(0, len(c.live.hosts)+len(c.entrances)),
+		seals:         chargeFor(len(c.live.seal.Flows)+len(c.live.seal.Attempts), 0),
+		registrations: chargeFor(0, c.namedHosts()),
 	} {
 		r.lists[pool] += sign * charge
 		if held := &r.tenants[c.Tenant].lists[pool]; c.State == coflow.Queued {
@@ -50,6 +51,11 @@ func (r *Registry) countLists(c *record, sign int) {
 			held.active += sign * charge
 		}
 	}
+}
+
+// namedHosts is what the registrations of an unfinished coflow take, in hosts.
+func (c *record) namedHosts() int {
+	return len(c.live.hosts) + len(c.entrances) + hostsPerCaller*max(len(c.live.callers)-1, 0)
 }
 
 // knownWidth is how many hosts an unfinished coflow has stated, or has been reported by if those are more.
@@ -75,23 +81,19 @@ func (r *Registry) roomInPool(pool int, t coflow.Tenant, state coflow.State, cha
 
 // RoomForSeal returns a Refusal if the seals of the tenant's unfinished coflows leave no room for this one.
 func (r *Registry) RoomForSeal(c Coflow, s coflow.Seal) error {
-	hosts := len(s.Hosts)
-	if known := r.live[c.ID]; known != nil && (hosts > 0 || !s.Tunnels) {
-		hosts += len(known.entrances)
-	}
-	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows)+len(s.Attempts), hosts),
-		"the seals of your unfinished coflows have too many ranges of flows, attempts or hosts: let some end, or number the flows densely")
+	return r.roomInPool(seals, c.Tenant, c.State, chargeFor(len(s.Flows)+len(s.Attempts), 0),
+		"the seals of your unfinished coflows have too many ranges of flows or attempts: let some end, or number the flows densely")
 }
 
 // RoomForHosts is like RoomForSeal, for the hosts that a registration names.
 func (r *Registry) RoomForHosts(reg Register) error {
 	state := coflow.Queued
 	charge := chargeFor(0, len(reg.Hosts)+len(reg.Entrances))
-	if r.AddsEntrance(reg) {
+	if r.AddsCaller(reg) {
 		c := r.tenants[reg.Tenant].unfinished[reg.Name]
 		state = c.State
-		named := len(c.live.hosts) + len(c.entrances)
-		charge = chargeFor(0, named+len(reg.Entrances)) - chargeFor(0, named)
+		named := c.namedHosts()
+		charge = chargeFor(0, named+len(reg.Entrances)+hostsPerCaller) - chargeFor(0, named)
 	} else if a := r.tenants[reg.Tenant]; a != nil && a.width+max(len(reg.Hosts), 1) > plan.MaxTenantWidth {
 		return &Refusal{Reason: "your active coflows run on too many hosts between them for their counts to stay current: let some end", RetryAfter: time.Second}
 	}

@@ -57,7 +57,7 @@ func (r *Registry) prefetchEndings(endings End) {
 		sum += int(c.ID) + int(c.State) + int(c.Service) + int(c.Arrival) + int(c.snapshots)
 	}
 	for _, c := range records {
-		sum += len(c.live.hosts) + len(c.live.seal.Hosts) + int(c.live.progress.Busiest)
+		sum += len(c.live.hosts) + len(c.live.callers) + int(c.live.progress.Busiest)
 		if c.Name != "" {
 			sum += int(c.Name[0])
 		}

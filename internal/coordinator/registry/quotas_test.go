@@ -265,11 +265,11 @@ func TestAnAdoptedCoflowGetsAllOfItsRegistration(t *testing.T) {
 }
 
 func TestAnAdoptedCoflowIsSealedAsItsRegistrationWouldHaveBeen(t *testing.T) {
-	seals := []coflow.Seal{{}, {Tunnels: true, Hosts: []coflow.Host{2}}, {Tunnels: true, Hosts: []coflow.Host{1}, Received: true}}
+	seals := []coflow.Seal{{}, {Tunnels: true}, {Tunnels: true, Received: true}}
 	for _, seal := range seals {
 		var want coflow.Seal
 		for i, names := range [][]string{{"job"}, {""}, {"", "job"}} { // A redemption with no name is an adoption.
-			r := newCluster(t, Limits{}, 3, 1)
+			r := newDurable(t, Limits{}).Registry
 			id := delegate(t, r, Quota{Home: 1, Slots: 4}).First + coflow.FirstEntranceID
 			for _, name := range names {
 				x := Redeem{ID: id, Name: name}
@@ -322,11 +322,11 @@ func TestCoflowsAreListedAndDoubtedByAgeAndNotByID(t *testing.T) {
 func TestAnAdoptedCoflowKeepsItsEntrance(t *testing.T) {
 	r := newCluster(t, Limits{}, 3, 1)
 	q := delegate(t, r, Quota{Home: 1, Slots: 4})
-	for id, want := range map[coflow.ID][]coflow.Host{q.First: nil, q.First + coflow.FirstEntranceID: {1}} {
+	for id, want := range map[coflow.ID]bool{q.First: false, q.First + coflow.FirstEntranceID: true} {
 		apply(t, r, 0, Redeem{ID: id})
 		apply(t, r, 0, Seal{Coflow: id})
-		if got := observe(r).sealed[id]; !slices.Equal(got.Hosts, want) {
-			t.Errorf("the planner is told %+v, want hosts %v", got, want)
+		if got := observe(r).sealed[id]; got.Tunnels != want {
+			t.Errorf("the planner is told %+v, want tunnels: %v", got, want)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -13,7 +12,7 @@ import (
 // another coflow's, it returns that one, and the ticket's own is cancelled as "void-ticket-ID".
 //
 // Without a Name it is a leader's adoption of a ticket that is in use and has not been redeemed. The coflow is then called
-// "ticket-ID", until a redemption brings its name after all. Its ID tells whether its home is an entrance.
+// "ticket-ID", until a redemption brings its name after all. Its ID tells whether it is for connections.
 type Redeem Register
 
 // Unredeemed returns whose provisional ticket may have an ID, if that has no coflow yet.
@@ -77,9 +76,12 @@ func (x Redeem) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	} else {
 		q := r.quotaWith(x.ID)
 		q.redeemed.Add(coflow.FlowID(x.ID - q.First))
-		reg.Continues = ""                                          // The ticket says that nothing is inherited.
-		if x.Name == "" && x.ID-q.First >= coflow.FirstEntranceID { // Its ID does not tell whether the ticket works on any host.
-			reg.Entrances, reg.Caller = r.setup.WithAnyEntrance([]coflow.Host{q.Home}, true), adoptedCaller
+		reg.Continues = "" // The ticket says that nothing is inherited.
+		if x.Name == "" {
+			reg.Caller = adoptedCaller
+		}
+		if x.ID-q.First >= coflow.FirstEntranceID && len(reg.Entrances) == 0 && (x.Name == "" || !r.hasOlderEndings()) {
+			reg.Entrances = r.adoptedEntrances(q.Home)
 		}
 		c = r.add(now, a, reg)
 		c.live.revived = q.revived
@@ -126,13 +128,12 @@ func (r *Registry) rename(a *tenantState, c *record, reg Register) {
 	}
 	a.unfinished[c.Name] = c
 	r.countLists(c, -1)
-	if !slices.Contains(reg.Entrances, coflow.AnyHost) {
-		c.dropAssumedEntrance()
+	if !c.Sealed {
+		c.entrances = without(c.entrances, []coflow.Host{anyHost}) // An older adoption had to assume that.
 	}
-	c.live.identifyCaller(reg.Caller)
-	c.describeEntrances()
+	c.live.callers = c.live.callers.identify(reg.Caller)
 	r.countLists(c, +1)
-	if !c.Sealed { // A seal has fixed the entrances.
-		r.registerAgain(c, reg)
+	if !c.Sealed { // A seal has fixed the callers.
+		r.addCaller(c, reg)
 	}
 }

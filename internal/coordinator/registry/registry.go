@@ -3,8 +3,8 @@
 //
 //	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
-// Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, a coflow's later life in
-// lifecycle.go and checkpoint.go, what stays of it in ended.go and archive.go, its job's earlier runs in jobs.go, the ledger of
+// Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, its callers and their seals in
+// callers.go and seals.go, the rest of a coflow's life in lifecycle.go and checkpoint.go, what stays of it in ended.go and archive.go, its job's earlier runs in jobs.go, the ledger of
 // bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same

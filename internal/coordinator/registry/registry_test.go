@@ -196,8 +196,7 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 			t.Errorf("%+v came back as %+v, %v", command, decoded, err)
 		}
 	}
-	live := &record{entrances: []coflow.Host{9}, Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress](), filled[[]Reading](), true, true, []soleCaller{{7, 8}}}}
-	live.describeEntrances()
+	live := &record{entrances: []coflow.Host{9}, Coflow: filled[Coflow](), digest: 2, live: &liveState{[]coflow.Host{3}, 4, filled[coflow.Seal](), filled[plan.Progress](), filled[[]Reading](), true, callers{{7, true, true, true}}}}
 	snapshot := &Snapshot{setup: filled[*Setup](), lastID: 5, live: []*record{live}, ended: []*record{{}}, fences: filled[[]Fence]()}
 	if decoded, err := decodeSnapshot(snapshot.Encode()); err != nil || !reflect.DeepEqual(decoded, snapshot) {
 		t.Errorf("the snapshot came back as %+v, %v", decoded, err)

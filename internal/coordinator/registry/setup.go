@@ -253,9 +253,6 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.revive()
 		r.closedUpTo = max(r.clock, coflow.Arrival(0).Add(now)) // The tickets of lost coflows may be in use.
 	}
-	if r.setup.Protocol() < compat.Committed && next.Protocol() >= compat.Committed {
-		r.recordOlderTickets()
-	}
 	r.noteDepartures(c)
 	r.clearNamesakes(next)
 	before := r.setup

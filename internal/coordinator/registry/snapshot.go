@@ -257,8 +257,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
 			Hosts: convert[uint32](l.hosts), Idle: int64(l.idle), Seal: encodeSeal(l.seal),
-			Asked: each(l.asked, encodeReading), Turnover: uint64(r.Turnover), SoleCallers: each(l.soleCallers, encodeSoleCaller), Revived: l.revived,
-			OlderTickets: l.olderTickets,
+			Asked: each(l.asked, encodeReading), Turnover: uint64(r.Turnover), Callers: each(l.callers, encodeCaller), Revived: l.revived,
 		}
 		if p := &l.progress; isUsual(p) {
 			out.Unfinished.PackedProgress = appendProgress(make([]byte, 0, estimateProgress(p)), p)
@@ -284,9 +283,12 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 			packed.progress(&r.live.progress, new(Arena))
 			d.require(!packed.failed && !packed.more())
 		}
-		r.live.asked, r.live.revived, r.live.olderTickets = each(u.Asked, decodeReading), u.Revived, u.OlderTickets
-		r.Turnover, r.live.soleCallers = plan.Turnover(u.Turnover), each(u.SoleCallers, decodeSoleCaller)
-		r.describeEntrances()
+		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
+		r.Turnover, r.live.callers = plan.Turnover(u.Turnover), each(u.Callers, decodeCaller)
+		if len(u.Callers) == 0 {
+			r.readOlderCallers(u.SoleCallers)
+		}
+		r.HasEntrance = r.HasEntrance && !r.live.callers.has(agentCaller)
 	}
 	return r
 }

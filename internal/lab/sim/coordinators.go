@@ -245,7 +245,6 @@ func (l *leader) send(scratch *wire.Lease) {
 
 func (l *leader) inquire() {
 	if !l.gone && !l.paused() {
-		l.planner.Inquire(l.c.now, l.send)
 		l.proposeEndings()
 	}
 }

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -80,7 +78,6 @@ func (c *control) sealIfReady(r *run) {
 	default:
 		return
 	}
-	r.seal.Hosts = slices.Sorted(maps.Keys(r.entrances))
 	c.sendSeal(r)
 }
 

@@ -307,7 +307,7 @@ type CoflowTerms struct {
 	Rates  [2]coflow.Rate // by side
 }
 
-// Sealed tells a host which flows a coflow may have. Its lists of hosts and its Received concern only the leader, which leaves them out.
+// Sealed tells a host which flows a coflow may have. The leader fills in only the seal's Flows, Tunnels and AcceptBroken.
 type Sealed struct {
 	Coflow coflow.ID
 	Seal   coflow.Seal

@@ -308,11 +308,9 @@ func (s *Sealed) walk(f *fields) {
 	integer(f, 1, &s.Coflow)
 	list(f, 2, &s.Seal.Flows, walkFlowRange)
 	boolean(f, 3, &s.Seal.Tunnels)
-	list(f, 4, &s.Seal.Hosts, walkHost)
 	boolean(f, 5, &s.Seal.AcceptBroken)
-	list(f, 6, &s.Seal.Strict, walkHost)
 	boolean(f, 7, &s.Seal.Received)
-	list(f, 8, &s.Seal.Vouched, walkHost)
+	boolean(f, 8, &s.Seal.Partial)
 	list(f, 9, &s.Seal.Attempts, walkAttempt)
 }
 

@@ -74,7 +74,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Report{Coflows: []HostCoflow{{}}, Acks: []Acked{}, Marks: []Watermark{}, Shares: []Share{}, Crossings: []Crossing{}, Tallies: []CoflowTally{}},
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}}, SavedAcks: []coflow.FlowKey{},
-			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Attempts: coflow.NamedAttempts{}, Hosts: []coflow.Host{}, Strict: []coflow.Host{}, Vouched: []coflow.Host{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
+			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Attempts: coflow.NamedAttempts{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
 			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Revived: []coflow.ID{}, Fenced: []coflow.ID{},
 		},
 	}

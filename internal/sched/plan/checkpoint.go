@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
@@ -138,6 +139,11 @@ func (p *Planner) IsSmall() bool { return len(p.sortedHosts) <= 100 && len(p.act
 // HasHeardAll reports whether every host has sent a full report.
 func (p *Planner) HasHeardAll() bool {
 	return !slices.ContainsFunc(p.sortedHosts, func(h *host) bool { return !h.synced })
+}
+
+// HostsKeepComing reports whether some host's first report has been taken within a heartbeat.
+func (p *Planner) HostsKeepComing(now coflow.Time) bool {
+	return slices.ContainsFunc(p.hostShards, func(s *hostShard) bool { return now < s.sessionAt+wire.Heartbeat })
 }
 
 // LacksFirstReport reports whether the planner has yet to take the first report of any of some hosts. If that was not a

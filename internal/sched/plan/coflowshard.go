@@ -28,14 +28,13 @@ type coflowShard struct {
 	finalCounts finalCounts
 	spareTables spareTables
 	toResync    []coflow.Host         // See resyncHosts.
-	polledAt    coflow.Time           // for Planner.polledAt
 	memory      map[coflow.Tenant]int // as of the last housekeeping; see limitMemory
 	changes     []*Change             // for this turn
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
-	// inquiring are the sealed coflows that may have had connections. See answers.go.
-	inquiring []*activeCoflow
+	// Of the sealed coflows, toJudge have news in this turn, and toReview have connections. See endings.go.
+	toJudge, toReview []*activeCoflow
 	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
 	urgentSaves []*activeCoflow
 
@@ -67,10 +66,11 @@ type activeCoflow struct {
 	demand  coflow.Bytes // see policy.Shape
 	largest coflow.Bytes // the most in one flow
 
-	ports    int    // how many have backlogged flows
-	open     int    // ends of flows, and hosts that take tunnels
-	moving   [2]int // backlogged flows, by side
-	finished [2]int // flows, by side
+	ports     int    // how many have backlogged flows
+	open      int    // ends of flows, and hosts that take tunnels
+	openFlows int    // only the ends of flows
+	moving    [2]int // backlogged flows, by side
+	finished  [2]int // flows, by side
 
 	weight      float64 // of its tenant
 	ticket      coflow.Ticket
@@ -135,7 +135,7 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 			u := c.addUpdate(hc)
 			u.ended = c.ended
 			u.coflowsDelta = -1
-			if !c.ended.Finished() && hc.open() > 0 { // The host must abort its flows.
+			if hc.held || !c.ended.Finished() && hc.open() > 0 { // The host must stop taking tunnels, or abort its flows.
 				u.urgency = atOnce
 			}
 		}
@@ -151,7 +151,7 @@ func (s *coflowShard) queueSeals() {
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
 			u.seal = c.seal
-			if hc.held { // The coflow cannot complete until this host has stopped taking tunnels.
+			if hc.held { // The host must stop taking tunnels.
 				u.urgency = atOnce
 			}
 		}

@@ -126,12 +126,12 @@ func TestACountThatNobodyCanKnowStaysALowerBound(t *testing.T) {
 	}
 }
 
-// The entrance has rebooted with an empty disk, and the seal does not name the exit.
+// The entrance has rebooted with an empty disk.
 func TestAFinalCountHasATunnelThatOnlyAnAbsentExitKnows(t *testing.T) {
 	for want, received := range map[coflow.State]bool{coflow.Unverified: false, coflow.Complete: true} {
 		l := newTerm(t, Progress{}).failOver()
 		l.restart(0, wire.Report{})
-		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Received: received, Hosts: []coflow.Host{0}})
+		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Received: received})
 		l.beat(2*ackGracePeriod, 0, 2)
 		l.want(want, "")
 		l.End(1, want)

@@ -46,7 +46,6 @@ type host struct {
 	sessionAt     coflow.Time // when the session's first report came
 	startedAt     coflow.Time // of its agent, or 0 if that is not known
 	replaced      replacedAgent
-	returns       int   // how often in a row the replaced agent has come back
 	recorded      Start // the last that the log has
 	startProposed bool
 
@@ -65,8 +64,7 @@ type host struct {
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.
 	freshAt, markerAt coflow.Time
-	markerLease       uint64      // 0 if the next lease is to be the marker
-	polledAt          coflow.Time // A seal waits for a report that the host has made at or after this time.
+	markerLease       uint64 // 0 if the next lease is to be the marker
 
 	capacity   coflow.Rate // as the operator has set it, or 0
 	configured coflow.Rate // the capacity in the agent's own configuration
@@ -77,9 +75,6 @@ type host struct {
 	delaysAt   coflow.Time
 	rack       *rack // or nil
 	crossings  []wire.Crossing
-
-	hadConnections bool // See wire.Report.
-	fences         []fence
 
 	awaitedAcks awaitedAcks
 	first       firstReport
@@ -95,7 +90,6 @@ type unsentTerms struct {
 	entry  uint32 // the host's, in the coflow's hostTable
 }
 
-// hostCoflow returns nil once the coflow has ended.
 func (t unsentTerms) hostCoflow() *hostCoflow {
 	if t.coflow.ended.Ended() {
 		return nil
@@ -208,7 +202,6 @@ func (s *hostShard) scheduleExtraLease(now coflow.Time) {
 	}
 }
 
-// buildLease returns the host's next lease, which is valid until the next call.
 func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 	s.prefetchLease(h)
 	h.leases++
@@ -224,7 +217,6 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Fence:       p.fence(h.leases),
 		Answers:     h.answers,
 		Resync:      !h.synced,
-		Prompt:      h.polledAt > h.freshAt,
 		ReportGap:   p.ReportGap(),
 		Backoff:     p.backoff,
 		AckRate:     p.ackRateAmong(len(p.sortedHosts)),
@@ -244,10 +236,8 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		ClosedUpTo:  p.config.ClosedUpTo,
 
 		CommitsRetries: true,
-		Fenced:         l.Fenced[:0],
 		SavedAcks:      p.savedAcks(h),
 	}
-	h.addFences(l)
 	if h.crowded {
 		l.Missing = p.missing
 	}
@@ -295,7 +285,7 @@ func (h *host) takeSeals(seals []wire.Sealed) []wire.Sealed {
 	for ranges := 0; taken < len(h.sealed) && ranges < rangesPerLease; taken++ {
 		s := h.sealed[taken]
 		ranges += len(s.seal.Flows)
-		told := coflow.Seal{Flows: s.seal.Flows, Tunnels: s.seal.Tunnels, AcceptBroken: s.seal.AcceptsLossOn(h.id)}
+		told := coflow.Seal{Flows: s.seal.Flows, Tunnels: s.seal.Tunnels, AcceptBroken: s.seal.AcceptBroken && !s.seal.Partial}
 		seals = append(seals, wire.Sealed{Coflow: s.coflow, Seal: told})
 	}
 	h.sealed = slices.Delete(h.sealed, 0, taken)

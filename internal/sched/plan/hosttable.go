@@ -25,7 +25,7 @@ type hostCoflow struct {
 
 // open counts the ends of flows on the host. Taking tunnels counts as one more.
 func (hc *hostCoflow) open() int {
-	n := int(hc.ports[coflow.Egress].Open) + int(hc.ports[coflow.Ingress].Open)
+	n := openFlows(&hc.ports)
 	if hc.held {
 		n++
 	}
@@ -149,4 +149,8 @@ func (s *spareTables) put(t hostTable) {
 		s.bySteps[steps] = append(s.bySteps[steps], t)
 		s.entries += cap(t.entries)
 	}
+}
+
+func openFlows(ports *[2]wire.PortCoflow) int {
+	return int(ports[coflow.Egress].Open) + int(ports[coflow.Ingress].Open)
 }

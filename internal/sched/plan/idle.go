@@ -61,7 +61,7 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
 	if limit > 0 && now-c.activeAt >= patience && !awaitsReports && !c.mayHaveStirredUntold(now, patience) {
 		c.judge(now, true)
-		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.missingEvidence()))
+		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.whyAbandoned()))
 	}
 }
 

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -49,7 +48,9 @@ type lifecycle struct {
 	awaitedAttempts coflow.NamedAttempts // a tail of the seal's. All before it have been delivered.
 	receivers       receivers
 	retries         retries
-	inquiry
+	connections
+	turnover Turnover // See Admission.
+	revived  bool     // See Admission.
 
 	idle            time.Duration // See Admission.
 	lastService     coflow.Bytes  // as of the last housekeeping
@@ -57,23 +58,17 @@ type lifecycle struct {
 	proposedService coflow.Bytes  // the least in any ending that has been found
 }
 
+// takeSeal is called again whenever a caller has added to the seal.
 func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
-	if c.revived { // The lost history may have had other callers, so none is known to be a host's only one.
-		s.Vouched = nil
-	}
 	again := c.seal != nil
-	widens := again && !namesAnyHost(c.seal) && namesAnyHost(s) && !s.Received
-	if again && namesAnyHost(c.seal) && !namesAnyHost(s) { // A redemption has shown that the ticket lists its entrances.
-		c.questions, c.reported = slices.DeleteFunc(c.questions, func(q question) bool { return q.role == bystander }), 0
-	}
-	c.seal = s
+	c.seal, c.sealedAt = s, now
 	c.shard.sealed = append(c.shard.sealed, c)
-	if widens {
-		c.askBystanders(now)
-	}
 	if again {
-		c.list()
+		c.judgeNews(now)
 		return
+	}
+	if s.Tunnels {
+		c.shard.toReview = append(c.shard.toReview, c)
 	}
 	if !c.savedIdleness.Sealed { // Otherwise this leader is only being told of an old seal.
 		c.activeAt = now
@@ -82,8 +77,7 @@ func (c *activeCoflow) takeSeal(now coflow.Time, s *coflow.Seal) {
 	c.awaitedAttempts = s.Attempts
 	acked := c.savedAcks.Union(coflow.SetOf(c.newAcks))
 	c.awaitedFlows = acked.Union(s.Flows).Len() - acked.Len()
-	c.askHosts(now)
-	c.judgeStreams(now)
+	c.judgeNews(now)
 }
 
 // Endings returns the endings that have been found since the last call.
@@ -113,7 +107,9 @@ func (c *activeCoflow) acknowledge(now coflow.Time, ack wire.Acked) {
 		c.end(coflow.Failed, fmt.Sprintf(
 			"it has too many flows: use at most %d in one coflow, and number them densely", MaxFlows))
 	}
-	c.judgeStreams(now)
+	if c.awaitedFlows == 0 {
+		c.judgeNews(now)
+	}
 }
 
 func (c *activeCoflow) hasTooManyFlows() bool {
@@ -156,13 +152,6 @@ func (c *activeCoflow) countDelivery(now coflow.Time, ack wire.Acked) {
 	}
 	if c.seal != nil && c.seal.Flows.Has(ack.Flow) {
 		c.awaitedFlows--
-	}
-}
-
-// judgeStreams spares a coflow without connections the wait for the next Plan.
-func (c *activeCoflow) judgeStreams(now coflow.Time) {
-	if !c.listed && c.awaitedFlows == 0 {
-		c.judge(now, false)
 	}
 }
 
@@ -212,9 +201,8 @@ func (p *Planner) keepHouse(now coflow.Time) {
 			p.hostShardOf(h.id).endSession(h)
 		}
 		p.proposeStartAgain(h)
-		h.dropFences(0)
 	}
-	p.sweepLostHosts(now)
+	p.sweepLostHosts()
 	p.runShards(len(p.active)*rowsPerCoflow, func(shard int) { p.coflowShards[shard].keepHouse(now) })
 	p.limitMemory()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // beat has some hosts report, with nothing to say, for a while.
@@ -23,59 +24,35 @@ func attempt(flow coflow.FlowID, number uint32, stage wire.Stage, receiver coflo
 	return wire.Report{Acks: []wire.Acked{{Coflow: 1, Flow: flow, Attempt: number, Stage: stage, Receiver: receiver}}}
 }
 
-func TestHostsThatAreCutOffKeepTheirTunnelsCoflowActive(t *testing.T) {
-	for name, c := range map[string]struct {
-		hosts  []coflow.Host
-		reason string
-	}{
-		"the seal names them": {[]coflow.Host{0}, "host 0 cannot show"},
-		"it names no hosts":   {nil, "silent until the idle time-out"},
-	} {
-		sealed := func(t *testing.T) *term {
-			l := newTerm(t, Progress{})
-			l.beat(time.Second, 0, 1, 2)
-			l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: c.hosts})
-			l.beat(9*time.Minute, 2)
-			l.want(coflow.Active, "")
-			return l
-		}
-		t.Run(name+", and they return", func(t *testing.T) {
-			l := sealed(t)
-			for h := range coflow.Host(2) {
-				l.seq[h] = 0 // which makes the next report a full one
-				l.report(h, receiving(1, 1))
-			}
-			l.beat(time.Second, 0, 1, 2)
-			l.want(coflow.Active, "")
-			l.report(0, receiving(5, 0))
-			l.report(1, receivingOn(1, 5, 0))
-			l.wantComplete(10)
-		})
-		t.Run(name+", and they stay away", func(t *testing.T) {
-			l := sealed(t)
-			l.beat(62*time.Second, 2)
-			l.want(coflow.Unverified, c.reason)
-		})
+func TestHostsThatAreCutOffKeepTheirOpenTunnelsCoflowActive(t *testing.T) {
+	sealed := func(t *testing.T) *term {
+		l := newTerm(t, Progress{})
+		l.report(0, receiving(1, 1))
+		l.report(1, receivingOn(1, 1, 1))
+		l.Seal(l.now, 1, noWord)
+		l.beat(hostTimeout-time.Second, 2)
+		l.want(coflow.Active, "")
+		return l
 	}
+	t.Run("and they return", func(t *testing.T) {
+		l := sealed(t)
+		l.beat(time.Second, 0, 1, 2)
+		l.Seal(l.now, 1, withWord)
+		l.report(0, receiving(5, 0))
+		l.want(coflow.Active, "")
+		l.report(1, receivingOn(1, 5, 0))
+		l.wantComplete(10)
+	})
+	t.Run("and they stay away", func(t *testing.T) {
+		l := sealed(t)
+		l.beat(3*time.Second, 2)
+		l.want(coflow.Unverified, verdict.NoWord)
+	})
 }
 
-func TestOnlyHostsThatTookPartHoldUpTunnels(t *testing.T) {
+func TestNoSilentHostHoldsUpTheWord(t *testing.T) {
 	l := newTerm(t, Progress{})
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
-	l.beat(300*time.Millisecond, 0)
-	l.want(coflow.Complete, "")
-}
-
-func TestAHostThatFellSilentWithATunnelOpenIsAwaitedThoughUnnamed(t *testing.T) {
-	l := newTerm(t, Progress{})
-	l.report(1, receiving(1, 1))
-	l.beat(2*hostTimeout, 0)
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
-	l.beat(time.Minute, 0)
-	l.want(coflow.Active, "")
-	l.incarnations[1]++ // Its tunnels have died with its agent.
-	l.seq[1] = 0
-	l.beat(time.Second, 0, 1)
+	l.Seal(l.now, 1, withWord)
 	l.want(coflow.Complete, "")
 }
 
@@ -83,10 +60,15 @@ func TestALateReportOfADeadAgentDoesNotCloseItsSuccessorsTunnels(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.incarnations[0] = 2
 	l.report(0, receiving(1, 1))
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
-	l.beat(time.Second, 0)
+	l.Seal(l.now, 1, noWord)
+	l.beat(2*time.Second, 0)
 	l.Hear(l.now, &wire.Report{Host: 0, Incarnation: 1, Seq: 1, Full: true})
-	l.pass(2 * housekeepingPeriod)
+	l.pass(wire.MaxReportGap)
+	l.seq[0] = 0 // which makes the next report a full one
+	again := receiving(1, 1)
+	again.SentAt = time.Hour
+	l.report(0, again)
+	l.beat(2*housekeepingPeriod, 0)
 	l.want(coflow.Active, "")
 }
 
@@ -201,28 +183,17 @@ func TestTunnelsToAnUnheardExitCountByWhatTheirEntranceSent(t *testing.T) {
 	l := newTerm(t, Progress{})
 	sent := wire.HostCoflow{Coflow: 1, Ports: [2]wire.PortCoflow{coflow.Egress: {Bytes: 7, Finished: 1}}}
 	l.report(0, wire.Report{Coflows: []wire.HostCoflow{sent}, Marks: []wire.Watermark{{Coflow: 1, Flow: coflow.FirstTunnelFlow, Bytes: 7}}})
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.Seal(l.now, 1, withWord)
 	l.beat(300*time.Millisecond, 0)
 	l.wantComplete(7)
-}
-
-func TestANewLeaderDoesNotWaitOutADeadHostForConnectionsThatEndedWell(t *testing.T) {
-	for outcome, want := range map[coflow.Outcome]coflow.State{coflow.Clean: coflow.Complete, coflow.InDoubt: coflow.Active} {
-		l := newTerm(t, Progress{})
-		l.activeCoflow(1).inherited = true
-		l.report(0, tallied(coflow.Tally{Outcome: outcome}))
-		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}, Received: true})
-		l.beat(time.Second, 0, 2)
-		l.want(want, "")
-	}
 }
 
 func TestANewLeaderHearsTheExitsBeforeItCompletesTheirCoflow(t *testing.T) {
 	inherited := func() *term {
 		l := newTerm(t, Progress{})
 		l.activeCoflow(1).inherited = true
-		l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
-		l.beat(time.Second, 0, 2) // The entrance has restarted, and knows nothing.
+		l.Seal(l.now, 1, withWord)
+		l.beat(MaxSilence/2, 0, 2) // The entrance has restarted, and knows nothing.
 		l.want(coflow.Active, "")
 		return l
 	}
@@ -231,7 +202,7 @@ func TestANewLeaderHearsTheExitsBeforeItCompletesTheirCoflow(t *testing.T) {
 	l.wantComplete(7)
 
 	l = inherited()
-	l.beat(ackGracePeriod, 0, 2) // A host that stays silent holds the coflow up no longer than that.
+	l.beat(MaxSilence/2+reviewPeriod, 0, 2) // A host that stays silent holds the coflow up no longer than that.
 	l.want(coflow.Complete, "")
 }
 

@@ -220,7 +220,7 @@ func TestLeasesShareOutTheMarksAndNameAFewMissingHosts(t *testing.T) {
 func TestAFinalCountWaitsForAnExitWhoseEntranceHasLostItsMarks(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.activeCoflow(1).inherited = true
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0}})
+	l.Seal(l.now, 1, withWord)
 	l.beat(300*time.Millisecond, 0)
 	l.report(1, receiving(7, 0))
 	l.beat(ackGracePeriod, 0, 1)
@@ -243,7 +243,7 @@ func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
 	l.wantService(flowSize + 7)
 	l = l.nextLeader()
 	l.report(1, finished(20))
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{0, 1}})
+	l.Seal(l.now, 1, withWord)
 	l.beat(2*ackGracePeriod, 0, 1)
 	l.wantComplete(flowSize + 27)
 }

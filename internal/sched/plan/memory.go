@@ -29,14 +29,13 @@ const (
 	sinkSize      = 100
 	retrySize     = 130
 	hostSize      = 200
-	questionSize  = 16
 	tallySize     = 300
 )
 
 // memory estimates what the coflow takes, in bytes.
 func (c *activeCoflow) memory() int {
 	return c.receivers.memory() + c.marks.memory() + len(c.savedAcks)*rangeSize + c.retries.records*retrySize +
-		cap(c.hosts.entries)*hostSize + cap(c.questions)*questionSize + c.evidence.Len()*tallySize
+		cap(c.hosts.entries)*hostSize + c.evidence.Len()*tallySize
 }
 
 // takesMemory reports whether the coflow counts towards the bounds.

@@ -100,8 +100,6 @@ func (p *Planner) needsAnswer(h *host, r *wire.Report) bool {
 		return true
 	case h.revision != p.revision || h.moreSeals || h.needsAckRate():
 		return true
-	case max(h.polledAt, p.polledAt) > h.freshAt:
-		return true
 	}
 	// A lease may have been lost without a trace. Then the one that the agent holds is older than the last that was sent.
 	lost := r.Lease != p.fence(h.leases) && h.heardAt-h.leasedAt >= lostAfter

@@ -139,24 +139,6 @@ func TestNewsOfTheOrderKeepsToTheClustersGap(t *testing.T) {
 	}
 }
 
-func TestASealAsksOnlyTheHostsThatItNamesToReportAtOnce(t *testing.T) {
-	f := newFleet(3, coflow.Default)
-	for h := range coflow.Host(3) {
-		f.report(h, wire.Report{})
-	}
-	f.Admit(f.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
-	f.Seal(f.now, 1, coflow.Seal{Tunnels: true, Hosts: []coflow.Host{1}})
-	f.pass(2 * Period)
-	if len(f.leases) != 1 || len(f.leases[1]) != 1 || !f.leases[1][0].Prompt {
-		t.Fatalf("the leases are %v", f.leases)
-	}
-	f.report(1, wire.Report{})
-	f.pass(2 * Period)
-	if len(f.Endings()) != 1 || len(f.leases[1]) != 1 {
-		t.Errorf("the answer did not complete the coflow, or cost another lease: %v", f.leases)
-	}
-}
-
 func TestAChangeOfTheSetupOrALostLeaseIsToldAtTheNextReport(t *testing.T) {
 	f := newFleet(1, coflow.Default)
 	first := f.reports[0].Lease

@@ -57,8 +57,9 @@ type Planner struct {
 	closures    closures
 	missing     []coflow.Host // See findMissing.
 
-	polledAt           coflow.Time // A seal waits for a report that every host has made at or after this time.
 	plannedAt          coflow.Time
+	liveHeardSince     coflow.Time // Every live host has reported since then. See reviewConnections.
+	nextReview         coflow.Time
 	nextHousekeeping   coflow.Time
 	nextRates          coflow.Time
 	nextUplinks        coflow.Time
@@ -158,7 +159,6 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 
 func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	p.removals = cluster.Removals
-	p.takeLastAnswers()
 	p.sortedHosts = slices.DeleteFunc(p.sortedHosts, func(h *host) bool {
 		_, kept := cluster.Hosts[h.id]
 		if !kept {
@@ -178,7 +178,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 		h.mode = cluster.Modes[id]
 	}
 	slices.SortFunc(p.sortedHosts, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
-	p.sweepLostHosts(now)
+	p.sweepLostHosts()
 }
 
 func (p *Planner) weightOf(t coflow.Ticket) float64 { return cmp.Or(p.weights[t.Tenant], t.Weight) }
@@ -193,7 +193,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
-	c.turnover, c.revived, c.assumesAnyHost = a.Turnover, a.Revived, a.AssumesAnyHost
+	c.turnover, c.revived = a.Turnover, a.Revived
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
@@ -233,7 +233,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 		p.keepHouse(now)
 	}
 	if now >= p.nextRates {
-		p.sweepLostHosts(now)
+		p.sweepLostHosts()
 	}
 	rows := 0
 	for _, s := range p.coflowShards {
@@ -249,7 +249,9 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	if now >= p.nextUplinks {
 		p.countCrossings(now)
 	}
-	p.pursueInquiries(now)
+	if now >= p.nextReview {
+		p.reviewConnections(now)
+	}
 	p.emitLeases(now, emit)
 }
 

@@ -294,26 +294,6 @@ func TestAgentsAreToldOnlyOfEndsThatAreKnown(t *testing.T) {
 	}
 }
 
-func TestTunnelsCompleteOnlyOnceEveryHostHasSpoken(t *testing.T) {
-	l := newTerm(t, Progress{})
-	beat := func(hosts ...coflow.Host) {
-		for range 4 {
-			for _, h := range hosts {
-				l.report(h, wire.Report{})
-			}
-		}
-	}
-	beat(0, 1, 2)
-	l.Seal(l.now, 1, coflow.Seal{Tunnels: true})
-	beat(0, 1)
-	l.want(coflow.Active, "")
-	l.report(2, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1, Held: true}}}) // the seal had overtaken it
-	beat(0, 1, 2)
-	l.want(coflow.Active, "")
-	l.report(2, wire.Report{Coflows: []wire.HostCoflow{{Coflow: 1}}})
-	l.want(coflow.Complete, "")
-}
-
 func TestADeepCoflowGetsRatesThatFitAndEndTogether(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, receiving(100*coflow.GB, 4))

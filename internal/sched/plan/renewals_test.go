@@ -87,26 +87,3 @@ func TestARestartedAgentIsRenewedByItsOwnClock(t *testing.T) {
 		t.Errorf("the renewals are %v", got)
 	}
 }
-
-// A131. Host 0 has rebooted since the coflow's registration.
-func TestAFirstReportShowsARebootToALeaderThatHadNoSessionWithTheHost(t *testing.T) {
-	for name, before := range map[string]func(l *term){
-		"the leader has never heard the host": func(*term) {},
-		"it has given the last agent up": func(l *term) {
-			l.report(0, wire.Report{})
-			l.pass(2 * hostTimeout)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := newTerm(t, Progress{})
-			before(l)
-			l.pass(time.Second)
-			l.incarnations[0], l.seq[0] = 7, 0
-			l.Seal(l.now, 1, ofHost0)
-			for range 10 {
-				l.report(0, wire.Report{})
-			}
-			l.want(coflow.Unverified, restarted)
-		})
-	}
-}

@@ -13,12 +13,6 @@ type row struct {
 	sender
 }
 
-// A hostTally is a tally, and the host for which it counts.
-type hostTally struct {
-	wire.CoflowTally
-	host coflow.Host
-}
-
 // noteReports is a host shard's part of a turn.
 func (s *hostShard) noteReports(now coflow.Time, shard int, bundles []*Bundle) {
 	mask := len(s.planner.hostShards) - 1
@@ -64,7 +58,6 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 		h.behindSince = now
 	}
 	s.setMoreAcks(h, r.MoreAcks)
-	h.hadConnections = r.HadConnections
 	h.awaitedAcks = h.awaitedAcks.following(r)
 	s.planner.followFirstReport(now, h, r)
 	h.busy = r.Busy
@@ -80,12 +73,8 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	h.crossings = append(h.crossings[:0], r.Crossings...)
 	s.addShares(r.Shares)
-	if r.Lease == s.planner.fence(r.Lease.Seq) {
-		h.dropFences(r.Lease.Seq)
-	}
 	marker := s.planner.fence(h.markerLease)
-	ordersRead := r.Unread == wire.Fence{} || r.Unread.Compare(marker) > 0
-	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 && ordersRead {
+	if h.synced && h.markerLease != 0 && r.Lease.Compare(marker) >= 0 {
 		h.freshAt = h.markerAt
 		h.markerLease = 0
 	}
@@ -95,7 +84,6 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 func (s *coflowShard) applyReports(now coflow.Time, shard int, bundles []*Bundle) {
 	for _, b := range bundles {
 		for _, i := range b.unusual {
-			s.noteRefusedMoves(&b.reports[i])
 			s.noteUncounted(b.reports[i].Uncounted)
 		}
 		rows := b.coflows.of(shard)
@@ -181,10 +169,7 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Watermark) {
 func (s *coflowShard) applyTallies(b *Bundle, items []item[wire.CoflowTally]) {
 	for _, told := range items {
 		from := b.senders[told.report]
-		tally := hostTally{told.value, from.hostID}
-		if tally.AtExit {
-			tally.host = tally.Entrance
-		}
+		tally := hostTally{told.value, from}
 		switch c := s.coflows.find(tally.Coflow); {
 		case from.host == nil:
 		case c != nil:
@@ -222,7 +207,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	hc := c.hosts.findOrAdd(r.hostID, c.statedHosts, &c.shard.spareTables)
 	isNew := hc.session != r.session || hc.host != r.host
 	if isNew {
-		c.dropHost(now, hc)
+		c.dropHost(hc)
 		hc.host = r.host
 		hc.session = r.session
 	}
@@ -233,6 +218,9 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	oldRates := hc.rates
 	c.setPorts(hc, &r.reported.Ports, r.reported.Held)
 	hc.heardAt = now
+	if c.openFlows == 0 && c.seal != nil && c.seal.Tunnels {
+		c.judgeAfterTurn()
+	}
 	if max(c.busiest, c.demand) >= c.rescoreAtBusiest || c.moved() >= c.rescoreAtService {
 		c.scoreSoon()
 	}
@@ -279,6 +267,7 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 		}
 	}
 	c.received += ports[coflow.Ingress].Bytes - hc.ports[coflow.Ingress].Bytes
+	c.openFlows += openFlows(ports) - openFlows(&hc.ports)
 	hc.ports = *ports
 	hc.held = held
 	c.open += hc.open() - wasOpen
@@ -288,10 +277,6 @@ func (c *activeCoflow) setPorts(hc *hostCoflow, ports *[2]wire.PortCoflow, held 
 func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	s.endSession(h)
 	if incarnation != h.incarnation {
-		h.returns++
-		if h.seq == 0 || incarnation != h.replaced.incarnation {
-			h.returns = 0
-		}
 		if h.seq > 0 {
 			h.replaced = replacedAgent{h.incarnation, h.answers + now - h.heardAt}
 		}
@@ -318,7 +303,7 @@ func (s *hostShard) endSession(h *host) {
 }
 
 // sweepLostHosts drops from each coflow the hosts whose sessions have ended.
-func (p *Planner) sweepLostHosts(now coflow.Time) {
+func (p *Planner) sweepLostHosts() {
 	anyLost := false
 	for _, s := range p.hostShards {
 		anyLost = anyLost || s.lostHosts
@@ -329,9 +314,10 @@ func (p *Planner) sweepLostHosts(now coflow.Time) {
 	}
 	p.runShards(len(p.active)*rowsPerCoflow, func(shard int) {
 		for c := range p.coflowShards[shard].coflows.all {
+			c.forgetLostConnections()
 			for hc := range c.hosts.all {
 				if hc.session != hc.host.session {
-					c.dropHost(now, hc)
+					c.dropHost(hc)
 				}
 			}
 		}
@@ -339,12 +325,9 @@ func (p *Planner) sweepLostHosts(now coflow.Time) {
 }
 
 // dropHost forgets the coflow's state on one host. Its watermarks stay.
-func (c *activeCoflow) dropHost(now coflow.Time, hc *hostCoflow) {
+func (c *activeCoflow) dropHost(hc *hostCoflow) {
 	if hc.session == 0 {
 		return
-	}
-	if hc.open() > 0 {
-		c.askAgain(now, hc.id)
 	}
 	c.setPorts(hc, &[2]wire.PortCoflow{}, false)
 	c.addUpdate(hc).coflowsDelta = -1

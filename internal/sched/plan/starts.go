@@ -37,10 +37,6 @@ func (a replacedAgent) hasSent(r *wire.Report) bool {
 	return r.Incarnation == a.incarnation && r.SentAt < a.at
 }
 
-// hasTwoAgents reports whether each of two agents has come back after the other had replaced it, so that both must have run.
-// One return shows nothing, since a dead agent's report may come late. It holds until a third agent starts.
-func (h *host) hasTwoAgents() bool { return h.returns >= 2 }
-
 // A Removal is a host that has left the cluster.
 type Removal struct {
 	Host   coflow.Host
@@ -92,9 +88,6 @@ func (h *host) start() Turnover {
 	}
 	return h.recorded.Number
 }
-
-// hasRunSince reports whether the host's present agent had been recorded at some point of the log.
-func (h *host) hasRunSince(t Turnover) bool { return h.isRecorded() && h.recorded.Number <= t }
 
 // lastTurnover returns the number of the latest start or removal. A start that the log has yet to record is later than any.
 func (p *Planner) lastTurnover() (last Turnover) {

@@ -53,14 +53,12 @@ func (p *Planner) Take(now coflow.Time, t Turn) {
 		s := p.coflowShardOf(t.Changes[i].Coflow)
 		s.changes = append(s.changes, &t.Changes[i])
 	}
-	if p.hasInquiries() && slices.ContainsFunc(t.Reports, p.hasNewAgent) {
-		p.takeLastAnswers()
-	}
 	p.runShards(reports*rowsPerReport, func(shard int) { p.hostShards[shard].noteReports(now, shard, t.Reports) })
 	p.runShards(rows, func(shard int) {
 		s := p.coflowShards[shard]
 		s.applyChanges(now)
 		s.applyReports(now, shard, t.Reports)
+		s.finishTurn(now)
 		if t.BeforePlan {
 			s.queueUpdates(now)
 		}
@@ -75,7 +73,6 @@ func (s *coflowShard) applyChanges(now coflow.Time) {
 		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
 			c.turnover, c.idle = max(c.turnover, change.Admission.Turnover), change.Admission.Idle
 			c.ticket.Width, c.expected = change.Admission.Ticket.Width, change.Admission.Expected
-			c.assumesAnyHost = change.Admission.AssumesAnyHost
 		case change.Kind == Admit:
 			change.changed = s.admit(now, change.Admission)
 		case c == nil:
@@ -104,9 +101,6 @@ func (p *Planner) joinChanges(changes []Change) {
 			p.active = slices.Delete(p.active, last, last+1)
 			p.closures.note(c.ticket)
 		}
-	}
-	for _, s := range p.coflowShards {
-		p.polledAt = max(p.polledAt, s.polledAt)
 	}
 }
 

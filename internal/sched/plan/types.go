@@ -66,8 +66,6 @@ type Admission struct {
 	Turnover Turnover
 	// Revived says that the cluster has since lost history. The coflow may have ended in that, and agents then dropped its tallies.
 	Revived bool
-	// AssumesAnyHost says that the ticket is adopted, and that only its redemption will tell whether it works on any host.
-	AssumesAnyHost bool
 }
 
 // An Ending is the planner's finding that a coflow is over. It takes effect once the registry has committed it.
@@ -78,5 +76,5 @@ type Ending struct {
 	Service coflow.Bytes // all that was delivered
 	Busiest coflow.Bytes // the most through one port
 
-	Unaccepted bool // See verdict.Verdict.
+	Unaccepted bool // Not every caller has sealed, so the seal's AcceptBroken is not the whole job's.
 }

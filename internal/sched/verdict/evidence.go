@@ -2,18 +2,15 @@ package verdict
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// A Record is what leaders know of one coflow's connections on one host. Checkpoints hold these.
+// A Record is what leaders have heard of one coflow's connections on one host. Checkpoints hold these.
 type Record struct {
 	Host coflow.Host
 	coflow.Tally
-	Answered bool   // The host has answered the seal, and no leader need ask it again.
-	Version  uint64 // Of two records, the one with the higher version has the present Answered.
 }
 
 func byHost(r Record, h coflow.Host) int { return cmp.Compare(r.Host, h) }
@@ -23,13 +20,10 @@ func Merge(sorted, more []Record) []Record {
 	if len(more) == 0 {
 		return sorted
 	}
-	e := Restore(sorted)
+	e := Evidence{records: slices.Clone(sorted)}
 	for _, news := range more {
 		r := e.recordOf(news.Host)
 		r.Tally = r.Merge(news.Tally)
-		if news.Version > r.Version {
-			r.Answered, r.Version = news.Answered, news.Version
-		}
 	}
 	return e.records
 }
@@ -37,11 +31,18 @@ func Merge(sorted, more []Record) []Record {
 // Evidence is one leader's records of one coflow. The zero value has none.
 type Evidence struct {
 	records []Record // by host
+	worst   Record
 	unsaved map[coflow.Host]struct{}
 }
 
 // Restore starts from what Merge has made of earlier leaders' checkpoints.
-func Restore(saved []Record) Evidence { return Evidence{records: slices.Clone(saved)} }
+func Restore(saved []Record) (e Evidence) {
+	for _, r := range saved {
+		e.Hear(r)
+	}
+	e.unsaved = nil
+	return e
+}
 
 func (e *Evidence) recordOf(h coflow.Host) *Record {
 	i, found := slices.BinarySearchFunc(e.records, h, byHost)
@@ -51,40 +52,29 @@ func (e *Evidence) recordOf(h coflow.Host) *Record {
 	return &e.records[i]
 }
 
-// Of returns a host's record, if it has one.
-func (e *Evidence) Of(h coflow.Host) (_ Record, found bool) {
-	i, found := slices.BinarySearchFunc(e.records, h, byHost)
-	if !found {
-		return Record{Host: h}, false
-	}
-	return e.records[i], true
-}
-
-// All yields the records, by host.
-func (e *Evidence) All() iter.Seq[Record] { return slices.Values(e.records) }
-
 // Len is the number of hosts that have a record.
 func (e *Evidence) Len() int { return len(e.records) }
 
-// Hear takes a host's report. A connection that is open voids an earlier answer.
-func (e *Evidence) Hear(h coflow.Host, t coflow.Tally, open bool) {
-	r := e.recordOf(h)
-	e.update(r, t, r.Answered && !open)
-}
+// Worst returns the first record that had the worst outcome. That is Clean if no host has seen anything amiss.
+func (e *Evidence) Worst() Record { return e.worst }
 
-// Close takes a host's answer to the seal, with any doubt that the leader has of it.
-func (e *Evidence) Close(h coflow.Host, doubt coflow.Tally) { e.update(e.recordOf(h), doubt, true) }
-
-func (e *Evidence) update(r *Record, t coflow.Tally, answered bool) {
-	t = r.Merge(t)
-	if t == r.Tally && answered == r.Answered && r.Version > 0 {
-		return
+// Hear takes a host's report, and returns its tally before and after, which are equal if it has no news.
+func (e *Evidence) Hear(news Record) (before, after coflow.Tally) {
+	if news.Tally == (coflow.Tally{}) { // Most hosts have nothing to record.
+		return before, after
 	}
-	*r = Record{r.Host, t, answered, r.Version + 1}
-	if e.unsaved == nil {
-		e.unsaved = map[coflow.Host]struct{}{}
+	r := e.recordOf(news.Host)
+	before, r.Tally = r.Tally, r.Merge(news.Tally)
+	if r.Outcome > e.worst.Outcome {
+		e.worst = *r
 	}
-	e.unsaved[r.Host] = struct{}{}
+	if r.Tally != before {
+		if e.unsaved == nil {
+			e.unsaved = map[coflow.Host]struct{}{}
+		}
+		e.unsaved[r.Host] = struct{}{}
+	}
+	return before, r.Tally
 }
 
 // Save returns the records that have changed since the last call, by host.

@@ -1,121 +1,59 @@
-// Package verdict decides how a sealed coflow ends. Decide is the whole rule, for streams and connections alike.
-// Evidence keeps what each host has said of its connections, and package plan gathers that.
+// Package verdict decides how a sealed coflow ends.
 //
-// Evidence lives only in the memory of running agents, and in the log's checkpoints. Nothing is reconstructed after a
-// crash: where evidence is missing, the coflow is unverified. See journal/decisions/one-rule-for-completion.md.
+// A stream's receiver acknowledges its own flow, so the leader knows when all have arrived. But only the job knows its
+// connections, and whether what they carried was whole. So a coflow of connections is complete only by the job's word, which is a
+// seal with Received. What hosts report can delay that, or fail the coflow. It can never complete one, so it does no harm
+// that a host may have died, restarted or been cut off before it has told what it saw.
+//
+// Decide is the rule, and Evidence keeps what hosts have told. Neither has a lock or reads a clock.
+// See journal/decisions/only-the-jobs-word.md.
 package verdict
 
-import (
-	"slices"
+import "github.com/shufflefair/shufflefair/internal/coflow"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
+// These are parts of the reasons that a coflow's ending gives.
+const (
+	// NoWord is in the reason of every coflow that ends unverified.
+	NoWord = "the job has not said that its receivers have everything"
+	// Doubt follows a host's name there, if the host has seen a break that the job accepts, or could not see a program read.
+	Doubt = "cannot show that its connections were read to their ends"
+	// Break is in the reason of a coflow that a connection has failed.
+	Break = "broke before all its bytes were known to be taken"
 )
 
-// NoWord is in the reason of every coflow that ends unverified.
-const NoWord = "the job has not said that its receivers have everything"
-
-// A Case is all that a coflow's ending depends on.
+// A Case is all that a sealed coflow's ending depends on.
 type Case struct {
 	Seal *coflow.Seal
-	// FlowsArrived says that each flow in the seal has its receiver's acknowledgement, and that no retry is running.
+	// FlowsArrived says that each flow in the seal has its receiver's acknowledgement.
 	FlowsArrived bool
-	// Hosts are those that may have had a connection of the coflow. A coflow of streams has none.
-	Hosts []Host
-	// TimedOut says that nothing has moved for the coflow's idle time-out.
-	TimedOut bool
+	// Broken says that some host has reported a connection that broke.
+	Broken bool
+	// Open says that some host has a connection open, as far as the leader knows.
+	Open bool
+	// Reported says that every live host has reported since the seal, and since the last connection ended.
+	Reported bool
+	// Still says that nothing has moved for some seconds, and TimedOut that nothing has for the coflow's idle time-out.
+	Still, TimedOut bool
 }
 
-// A Host is one host's part in a Case.
-type Host struct {
-	ID      coflow.Host
-	Stage   Stage
-	Outcome coflow.Outcome // so far
-	Cause   string         // of an outcome that is not clean
-}
-
-// A Stage says whether a host has more to tell.
-type Stage uint8
-
-// The stages.
-const (
-	Answered Stage = iota // It has reported since the seal, with nothing open.
-	Pending               // It reports, and has yet to answer.
-	Silent                // It has stopped reporting before it answered.
-	Removed               // It has left the cluster.
-)
-
-// A Verdict is a coflow's state, which is Active while the coflow must wait.
-type Verdict struct {
-	State coflow.State
-	Host  coflow.Host // to which a failed or unverified coflow owes that
-	Cause string
-	// Unaccepted says that the coflow is unverified on a host that the seal's AcceptBroken does not cover.
-	Unaccepted bool
-}
-
-// Decide fails a coflow if any host has lost bytes. Otherwise the coflow waits while a flow or an answer is missing, and
-// is then unverified if any host's outcome is unknown. What is left is complete.
-func Decide(c Case) Verdict {
-	waits := false
-	unaccepted := false
-	var unknown, silent *Host
-	for i := range c.Hosts {
-		h := &c.Hosts[i]
-		vouched := c.Seal.Received || has(c.Seal.Vouched, h.ID)
-		strict := c.Seal.AcceptBroken && !c.Seal.AcceptsLossOn(h.ID) // Its caller may yet give the word that another has given.
-		switch {
-		case h.Outcome == coflow.Clean:
-		case h.Outcome == coflow.Lost && !c.Seal.AcceptsLossOn(h.ID):
-			if !strict || h.Stage == Removed || c.TimedOut {
-				return Verdict{State: coflow.Failed, Host: h.ID, Cause: h.Cause}
-			}
-			waits = true
-		case vouched:
-		case strict:
-			unknown, unaccepted = h, true
-			waits = waits || h.Stage != Removed && !c.TimedOut
-		case unknown == nil:
-			unknown = h
-		}
-		switch {
-		case h.Stage == Pending:
-			waits = true
-		case h.Stage == Silent && !vouched && (silent == nil || strict):
-			waits, silent = true, h
-			unaccepted = unaccepted || strict
-		}
-	}
+// Decide returns the coflow's ending, or Active while it must wait. The first case that applies decides.
+func Decide(c Case) coflow.State {
+	s := c.Seal
 	switch {
-	case c.FlowsArrived && c.TimedOut && silent != nil:
-		return Verdict{coflow.Unverified, silent.ID, "it was silent until the idle time-out", unaccepted}
-	case !c.FlowsArrived || waits:
-		return Verdict{State: coflow.Active}
-	case unknown != nil:
-		return Verdict{coflow.Unverified, unknown.ID, unknown.Cause, unaccepted}
-	}
-	return Verdict{State: coflow.Complete}
-}
-
-// WithEntrances returns what a job's seal means for a coflow with these sorted, registered entrances. They are added to
-// the hosts that it names, since whoever seals may not know of the others who hold the name. A seal of tunnels that names
-// none stands for all hosts already. One of flows alone would ask no host, and so takes in the entrances' tunnels.
-func WithEntrances(s coflow.Seal, entrances []coflow.Host) coflow.Seal {
-	switch {
-	case len(entrances) == 0:
+	case c.Broken && (!s.AcceptBroken || s.Partial && c.TimedOut):
+		return coflow.Failed
+	case !c.FlowsArrived:
+		return coflow.Active
 	case !s.Tunnels:
-		s.Tunnels, s.Hosts = true, entrances
-	case len(s.Hosts) > 0:
-		others := slices.DeleteFunc(slices.Clone(entrances), func(h coflow.Host) bool { return has(s.Hosts, h) })
-		if s.AcceptBroken && len(others) > 0 {
-			s.Strict = others
-		}
-		s.Hosts = slices.Concat(s.Hosts, others)
-		slices.Sort(s.Hosts)
+		return coflow.Complete
+	case s.Partial && (s.Received || s.AcceptBroken) && !c.TimedOut: // The other callers may yet say the same.
+		return coflow.Active
+	case s.HasWord() && (s.AcceptBroken || !c.Open || c.Still || c.TimedOut):
+		return coflow.Complete
+	case c.Open: // It may yet break.
+		return coflow.Active
+	case c.Reported || c.TimedOut:
+		return coflow.Unverified
 	}
-	return s
-}
-
-func has(sorted []coflow.Host, h coflow.Host) bool {
-	_, found := slices.BinarySearch(sorted, h)
-	return found
+	return coflow.Active
 }

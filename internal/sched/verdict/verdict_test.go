@@ -11,54 +11,56 @@ import (
 
 func TestTheRule(t *testing.T) {
 	const A, C, F, U = coflow.Active, coflow.Complete, coflow.Failed, coflow.Unverified
-	one, two := []coflow.Host{1}, []coflow.Host{2}
 	seals := [...]coflow.Seal{
 		{}, {AcceptBroken: true}, {Received: true}, {AcceptBroken: true, Received: true},
-		{Vouched: one}, {Vouched: two}, {AcceptBroken: true, Strict: one},
+		{Partial: true}, {Partial: true, AcceptBroken: true}, {Partial: true, Received: true}, {Partial: true, AcceptBroken: true, Received: true},
 	}
 	type bySeal [len(seals)]coflow.State
-	for name, c := range map[string]struct {
-		hosts    []Host
-		timedOut bool
-		want     bySeal
-	}{
-		"streams":                   {nil, false, bySeal{C, C, C, C, C, C, C}},
-		"clean":                     {[]Host{{ID: 1}}, false, bySeal{C, C, C, C, C, C, C}},
-		"in doubt":                  {[]Host{{ID: 1, Outcome: coflow.InDoubt}}, false, bySeal{U, U, C, C, C, U, A}},
-		"in doubt for long":         {[]Host{{ID: 1, Outcome: coflow.InDoubt}}, true, bySeal{U, U, C, C, C, U, U}},
-		"in doubt and removed":      {[]Host{{ID: 1, Outcome: coflow.InDoubt, Stage: Removed}}, false, bySeal{U, U, C, C, C, U, U}},
-		"lost":                      {[]Host{{ID: 1, Outcome: coflow.Lost}}, false, bySeal{F, U, F, C, F, F, A}},
-		"lost for long":             {[]Host{{ID: 1, Outcome: coflow.Lost}}, true, bySeal{F, U, F, C, F, F, F}},
-		"lost and removed":          {[]Host{{ID: 1, Outcome: coflow.Lost, Stage: Removed}}, false, bySeal{F, U, F, C, F, F, F}},
-		"lost, another pending":     {[]Host{{ID: 2, Stage: Pending}, {ID: 1, Outcome: coflow.Lost}}, false, bySeal{F, A, F, A, F, F, A}},
-		"in doubt, another pending": {[]Host{{ID: 1, Outcome: coflow.InDoubt}, {ID: 2, Stage: Pending}}, false, bySeal{A, A, A, A, A, A, A}},
-		"pending for long":          {[]Host{{ID: 1, Stage: Pending}}, true, bySeal{A, A, A, A, A, A, A}},
-		"silent":                    {[]Host{{ID: 1, Stage: Silent}}, false, bySeal{A, A, C, C, C, A, A}},
-		"silent for long":           {[]Host{{ID: 1, Stage: Silent}}, true, bySeal{U, U, C, C, C, U, U}},
+	for facts, wants := range map[Case]bySeal{
+		{}:                             {A, A, C, C, A, A, A, A},
+		{Reported: true}:               {U, U, C, C, U, A, A, A},
+		{Still: true}:                  {A, A, C, C, A, A, A, A},
+		{TimedOut: true}:               {U, U, C, C, U, U, U, U},
+		{Open: true, Reported: true}:   {A, A, A, C, A, A, A, A},
+		{Open: true, Still: true}:      {A, A, C, C, A, A, A, A},
+		{Open: true, TimedOut: true}:   {A, A, C, C, A, A, A, A},
+		{Broken: true}:                 {F, A, F, C, F, A, F, A},
+		{Broken: true, Reported: true}: {F, U, F, C, F, A, F, A},
+		{Broken: true, Open: true}:     {F, A, F, C, F, A, F, A},
+		{Broken: true, TimedOut: true}: {F, U, F, C, F, F, F, F},
 	} {
-		for i, want := range c.want {
-			facts := Case{Seal: &seals[i], FlowsArrived: true, Hosts: c.hosts, TimedOut: c.timedOut}
-			if got := Decide(facts); got.State != want || (want == F || want == U) && got.Host != 1 {
-				t.Errorf("%s, under the seal %+v: got %+v, want %v", name, seals[i], got, want)
+		for i, want := range wants {
+			seal := seals[i]
+			seal.Tunnels = true
+			facts.Seal, facts.FlowsArrived = &seal, true
+			if got := Decide(facts); got != want {
+				t.Errorf("%+v, under the seal %+v: got %v, want %v", facts, seal, got, want)
 			}
 			facts.FlowsArrived = false
-			if got := Decide(facts).State; got.Finished() || (got == F) != (want == F) {
-				t.Errorf("%s, under the seal %+v and with a flow missing: got %v", name, seals[i], got)
+			if got := Decide(facts); got.Finished() || (got == F) != (want == F) {
+				t.Errorf("%+v, under the seal %+v: got %v", facts, seal, got)
 			}
 		}
 	}
 }
 
-func TestOneCallerAcceptsNoDoubtOfAnother(t *testing.T) {
-	seal := &coflow.Seal{AcceptBroken: true, Strict: []coflow.Host{1}}
-	for _, own := range []Host{{Outcome: coflow.Lost}, {Stage: Silent}} {
-		for other, want := range map[Host]bool{{ID: 1}: false, {ID: 1, Outcome: coflow.InDoubt}: true, {ID: 1, Stage: Silent}: true} {
-			for _, hosts := range [][]Host{{own, other}, {other, own}} {
-				got := Decide(Case{Seal: seal, FlowsArrived: true, Hosts: hosts, TimedOut: true})
-				if got.State != coflow.Unverified || got.Unaccepted != want {
-					t.Errorf("%+v: got %+v", hosts, got)
-				}
-			}
+func TestEveryEndingIsAsPromised(t *testing.T) {
+	for bits := range 1 << 10 {
+		is := func(bit int) bool { return bits>>bit&1 == 1 }
+		s := &coflow.Seal{Tunnels: is(0), AcceptBroken: is(1), Received: is(2), Partial: is(3)}
+		if s.AcceptBroken && !s.Tunnels && is(5) { // A coflow of streams has no connection that could break.
+			continue
+		}
+		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Still: is(8), TimedOut: is(9)}
+		word, unaccepted := s.Received && !s.Partial, c.Broken && (!s.AcceptBroken || s.Partial)
+		got := Decide(c)
+		if kept := map[coflow.State]bool{
+			coflow.Active:     !c.TimedOut || !c.FlowsArrived || c.Open, // It is then abandoned.
+			coflow.Complete:   c.FlowsArrived && (word || !s.Tunnels) && !unaccepted,
+			coflow.Failed:     unaccepted,
+			coflow.Unverified: s.Tunnels && c.FlowsArrived && !word && !c.Open && !unaccepted,
+		}[got]; !kept {
+			t.Errorf("%+v, under the seal %+v: got %v", c, *s, got)
 		}
 	}
 }
@@ -72,19 +74,18 @@ func TestCheckpointsMergeInAnyOrderAndMoreThanOnce(t *testing.T) {
 			tally := rapid.SampledFrom([]coflow.Tally{
 				{}, {Bytes: 5}, {Outcome: coflow.InDoubt, Cause: "a cut"}, {Outcome: coflow.InDoubt, Cause: "a kill"}, {Outcome: coflow.Lost, Cause: "a reset"},
 			}).Draw(t, "tally")
-			if rapid.Bool().Draw(t, "answers") {
-				e.Close(host, tally)
-			} else {
-				e.Hear(host, tally, rapid.Bool().Draw(t, "open"))
-			}
+			e.Hear(Record{host, tally})
 			saved = append(saved, e.Save())
 		}
 		var merged []Record
 		for _, checkpoint := range rapid.Permutation(slices.Repeat(saved, 2)).Draw(t, "order") {
 			merged = Merge(merged, checkpoint)
 		}
-		if want := slices.Collect(e.All()); !slices.Equal(merged, want) {
+		if want := e.records; !slices.Equal(merged, want) {
 			t.Fatalf("the log has %v, and the leader %v", merged, want)
+		}
+		if next := Restore(merged); next.Worst().Outcome != e.Worst().Outcome || len(next.Save()) > 0 {
+			t.Fatalf("the next leader starts from %+v, and this one has %+v", next, e)
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -35,12 +36,20 @@ type sample struct {
 
 // Pin checks that decode reads every sample of the named format as before, and that encode loses nothing of one.
 // The example should have every field set. If it has more fields than any sample, a new sample is due.
-func Pin[T any](t *testing.T, name string, example T, encode func(T) []byte, decode func([]byte) (T, error)) {
+// The dropped fields are those that old samples have, and that no longer mean anything. Each is given by a part of its path.
+func Pin[T any](t *testing.T, name string, example T, encode func(T) []byte, decode func([]byte) (T, error), dropped ...string) {
 	t.Run(name, func(t *testing.T) {
 		path := filepath.Join("testdata", "formats", name+".json")
 		samples, err := readSamples(path)
 		if err != nil {
 			t.Fatal(err)
+		}
+		pinned := slices.Clone(samples)
+		for i := range samples {
+			samples[i].Fields = maps.Clone(samples[i].Fields)
+			maps.DeleteFunc(samples[i].Fields, func(path, _ string) bool {
+				return slices.ContainsFunc(dropped, func(part string) bool { return strings.Contains(path, part) })
+			})
 		}
 		newest := sample{encode(example), fieldsOf(example)}
 		covered := slices.ContainsFunc(samples, func(s sample) bool { return len(s.Fields) >= len(newest.Fields) })
@@ -58,7 +67,7 @@ func Pin[T any](t *testing.T, name string, example T, encode func(T) []byte, dec
 		if !*pin {
 			t.Fatalf("%s lacks some fields: run this test with -pin, and %s", path, advice)
 		}
-		if err := writeSamples(path, samples); err != nil {
+		if err := writeSamples(path, append(pinned, newest)); err != nil {
 			t.Fatal(err)
 		}
 	})

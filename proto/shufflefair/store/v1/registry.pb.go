@@ -1311,13 +1311,13 @@ func (x *SealCommand) GetCaller() uint64 {
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first flow and the end of each range, in turn.
-	Flows        []uint64 `protobuf:"varint,1,rep,packed,name=flows" json:"flows,omitempty"`
-	Tunnels      bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
+	Flows   []uint64 `protobuf:"varint,1,rep,packed,name=flows" json:"flows,omitempty"`
+	Tunnels bool     `protobuf:"varint,2,opt,name=tunnels" json:"tunnels,omitempty"`
+	// Only up to protocol 13.
 	Hosts        []uint32 `protobuf:"varint,3,rep,packed,name=hosts" json:"hosts,omitempty"`
 	AcceptBroken bool     `protobuf:"varint,4,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
 	Received     bool     `protobuf:"varint,5,opt,name=received" json:"received,omitempty"`
-	Vouched      []uint32 `protobuf:"varint,6,rep,packed,name=vouched" json:"vouched,omitempty"`
-	Strict       []uint32 `protobuf:"varint,19,rep,packed,name=strict" json:"strict,omitempty"`
+	Partial      bool     `protobuf:"varint,7,opt,name=partial" json:"partial,omitempty"`
 	// The flow and the number of each named attempt, in turn.
 	Attempts      []uint64 `protobuf:"varint,20,rep,packed,name=attempts" json:"attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1389,18 +1389,11 @@ func (x *Seal) GetReceived() bool {
 	return false
 }
 
-func (x *Seal) GetVouched() []uint32 {
+func (x *Seal) GetPartial() bool {
 	if x != nil {
-		return x.Vouched
+		return x.Partial
 	}
-	return nil
-}
-
-func (x *Seal) GetStrict() []uint32 {
-	if x != nil {
-		return x.Strict
-	}
-	return nil
+	return false
 }
 
 func (x *Seal) GetAttempts() []uint64 {
@@ -1530,7 +1523,7 @@ type Ending struct {
 	Reason  string `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
 	Service int64  `protobuf:"varint,4,opt,name=service" json:"service,omitempty"`
 	Busiest int64  `protobuf:"varint,5,opt,name=busiest" json:"busiest,omitempty"`
-	// The coflow is unverified on a host that its seal's accept_broken does not cover.
+	// Its seal's accept_broken is not the whole job's.
 	Unaccepted    bool `protobuf:"varint,6,opt,name=unaccepted" json:"unaccepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1841,8 +1834,6 @@ type Tally struct {
 	Cause string                 `protobuf:"bytes,8,opt,name=cause" json:"cause,omitempty"`
 	// 0 to 2 are clean, in doubt and lost. Protocol 11 had none, and gave a cause only for a loss.
 	Outcome       uint32 `protobuf:"varint,9,opt,name=outcome" json:"outcome,omitempty"`
-	Answered      bool   `protobuf:"varint,10,opt,name=answered" json:"answered,omitempty"`
-	Version       uint64 `protobuf:"varint,11,opt,name=version" json:"version,omitempty"`
 	Bytes         int64  `protobuf:"varint,15,opt,name=bytes" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1895,20 +1886,6 @@ func (x *Tally) GetCause() string {
 func (x *Tally) GetOutcome() uint32 {
 	if x != nil {
 		return x.Outcome
-	}
-	return 0
-}
-
-func (x *Tally) GetAnswered() bool {
-	if x != nil {
-		return x.Answered
-	}
-	return false
-}
-
-func (x *Tally) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
 	}
 	return 0
 }
@@ -4049,21 +4026,21 @@ func (x *Coflow) GetExpected() int64 {
 }
 
 type Unfinished struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Hosts       []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
-	Idle        int64                  `protobuf:"varint,2,opt,name=idle" json:"idle,omitempty"`
-	Seal        *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
-	Progress    *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
-	Asked       []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
-	Turnover    uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
-	SoleCallers []*SoleCaller          `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
-	Revived     bool                   `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hosts    []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
+	Idle     int64                  `protobuf:"varint,2,opt,name=idle" json:"idle,omitempty"`
+	Seal     *Seal                  `protobuf:"bytes,3,opt,name=seal" json:"seal,omitempty"`
+	Progress *Progress              `protobuf:"bytes,4,opt,name=progress" json:"progress,omitempty"`
+	Asked    []*Reading             `protobuf:"bytes,5,rep,name=asked" json:"asked,omitempty"`
+	Turnover uint64                 `protobuf:"varint,6,opt,name=turnover" json:"turnover,omitempty"`
+	// Only up to protocol 13. Later ones have callers.
+	SoleCallers []*SoleCaller `protobuf:"bytes,7,rep,name=sole_callers,json=soleCallers" json:"sole_callers,omitempty"`
+	Revived     bool          `protobuf:"varint,8,opt,name=revived" json:"revived,omitempty"`
 	// Takes the place of progress where it can; as Checkpoint.packed.
-	PackedProgress []byte `protobuf:"bytes,9,opt,name=packed_progress,json=packedProgress" json:"packed_progress,omitempty"`
-	// It was active in protocol 12, so the log may lack some of its entrances and retries.
-	OlderTickets  bool `protobuf:"varint,15,opt,name=older_tickets,json=olderTickets" json:"older_tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedProgress []byte    `protobuf:"bytes,9,opt,name=packed_progress,json=packedProgress" json:"packed_progress,omitempty"`
+	Callers        []*Caller `protobuf:"bytes,10,rep,name=callers" json:"callers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Unfinished) Reset() {
@@ -4159,13 +4136,82 @@ func (x *Unfinished) GetPackedProgress() []byte {
 	return nil
 }
 
-func (x *Unfinished) GetOlderTickets() bool {
+func (x *Unfinished) GetCallers() []*Caller {
 	if x != nil {
-		return x.OlderTickets
+		return x.Callers
+	}
+	return nil
+}
+
+type Caller struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	Sealed        bool                   `protobuf:"varint,2,opt,name=sealed" json:"sealed,omitempty"`
+	AcceptBroken  bool                   `protobuf:"varint,3,opt,name=accept_broken,json=acceptBroken" json:"accept_broken,omitempty"`
+	Received      bool                   `protobuf:"varint,4,opt,name=received" json:"received,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Caller) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Caller) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
 	}
 	return false
 }
 
+func (x *Caller) GetAcceptBroken() bool {
+	if x != nil {
+		return x.AcceptBroken
+	}
+	return false
+}
+
+func (x *Caller) GetReceived() bool {
+	if x != nil {
+		return x.Received
+	}
+	return false
+}
+
+// A SoleCaller is an entrance that only one caller had registered.
 type SoleCaller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
@@ -4176,7 +4222,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4234,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4247,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4321,16 +4367,15 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12.\n" +
 	"\x04seal\x18\x04 \x01(\v2\x1a.shufflefair.store.v1.SealR\x04seal\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\x06R\x06caller\"\xdb\x01\n" +
+	"\x06caller\x18\x05 \x01(\x06R\x06caller\"\xcf\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05flows\x18\x01 \x03(\x04R\x05flows\x12\x18\n" +
 	"\atunnels\x18\x02 \x01(\bR\atunnels\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\rR\x05hosts\x12#\n" +
 	"\raccept_broken\x18\x04 \x01(\bR\facceptBroken\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\bR\breceived\x12\x18\n" +
-	"\avouched\x18\x06 \x03(\rR\avouched\x12\x16\n" +
-	"\x06strict\x18\x13 \x03(\rR\x06strict\x12\x1a\n" +
-	"\battempts\x18\x14 \x03(\x04R\battempts\"f\n" +
+	"\apartial\x18\a \x01(\bR\apartial\x12\x1a\n" +
+	"\battempts\x18\x14 \x03(\x04R\battemptsJ\x04\b\x06\x10\aJ\x04\b\x13\x10\x14\"f\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
@@ -4368,15 +4413,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
 	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
 	"\x05exact\x18$ \x01(\bR\x05exact\x12\x14\n" +
-	"\x05width\x18% \x01(\rR\x05widthJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x05width\x18% \x01(\rR\x05widthJ\x04\b\x0f\x10\x10\"s\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\rR\aoutcome\x12\x1a\n" +
-	"\banswered\x18\n" +
-	" \x01(\bR\banswered\x12\x18\n" +
-	"\aversion\x18\v \x01(\x04R\aversion\x12\x14\n" +
-	"\x05bytes\x18\x0f \x01(\x03R\x05bytesJ\x04\b\x02\x10\b\"m\n" +
+	"\aoutcome\x18\t \x01(\rR\aoutcome\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x03R\x05bytesJ\x04\b\x02\x10\bJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"m\n" +
 	"\x05Retry\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\rR\x05begun\x12\x12\n" +
@@ -4567,7 +4610,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
 	"lowerBound\x12\x10\n" +
 	"\x03job\x18( \x01(\tR\x03job\x12\x1a\n" +
-	"\bexpected\x18) \x01(\x03R\bexpected\"\xa0\x03\n" +
+	"\bexpected\x18) \x01(\x03R\bexpected\"\xb9\x03\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -4578,8 +4621,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bturnover\x18\x06 \x01(\x04R\bturnover\x12C\n" +
 	"\fsole_callers\x18\a \x03(\v2 .shufflefair.store.v1.SoleCallerR\vsoleCallers\x12\x18\n" +
 	"\arevived\x18\b \x01(\bR\arevived\x12'\n" +
-	"\x0fpacked_progress\x18\t \x01(\fR\x0epackedProgress\x12#\n" +
-	"\rolder_tickets\x18\x0f \x01(\bR\folderTickets\"8\n" +
+	"\x0fpacked_progress\x18\t \x01(\fR\x0epackedProgress\x126\n" +
+	"\acallers\x18\n" +
+	" \x03(\v2\x1c.shufflefair.store.v1.CallerR\acallersJ\x04\b\x0f\x10\x10\"q\n" +
+	"\x06Caller\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12#\n" +
+	"\raccept_broken\x18\x03 \x01(\bR\facceptBroken\x12\x1a\n" +
+	"\breceived\x18\x04 \x01(\bR\breceived\"8\n" +
 	"\n" +
 	"SoleCaller\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x16\n" +
@@ -4597,7 +4646,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4649,7 +4698,8 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Departure)(nil),    // 47: shufflefair.store.v1.Departure
 	(*Coflow)(nil),       // 48: shufflefair.store.v1.Coflow
 	(*Unfinished)(nil),   // 49: shufflefair.store.v1.Unfinished
-	(*SoleCaller)(nil),   // 50: shufflefair.store.v1.SoleCaller
+	(*Caller)(nil),       // 50: shufflefair.store.v1.Caller
+	(*SoleCaller)(nil),   // 51: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -4714,12 +4764,13 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	15, // 59: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
 	20, // 60: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
 	9,  // 61: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	50, // 62: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	51, // 62: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	50, // 63: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4751,7 +4802,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
