@@ -30,8 +30,9 @@ var (
 var ErrNoAgent = errors.New("no agent to carry the stream: give the path of its socket in Config.Agent, to OnHost, or with --agent")
 
 // A Flow names one stream of bytes in a coflow. The job picks ID, below 2^63. To send a flow again after it has failed,
-// or after its reader's task has died, keep its ID and raise Attempt at both ends, on whichever hosts. The coflow waits
-// for an attempt that has a reader, and a retry goes through even if the coflow has just completed.
+// or after its reader's task has died, keep its ID and raise Attempt at both ends, on whichever hosts. A retry needs no
+// coordinator, and goes through even if the coflow has just completed. If the coflow must wait for it although an earlier
+// attempt was delivered, name it in Seal.Attempts.
 type Flow struct {
 	ID      FlowID
 	Attempt uint32

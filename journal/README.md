@@ -79,6 +79,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)
 - 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
+- 2027-01-09 [A seal names its attempts](decisions/a-seal-names-its-attempts.md)
 - 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md)
 - 2027-01-09 [A reader cannot know its flow's fate (T220)](decisions/a-reader-cannot-know-its-flows-fate.md)
 - 2027-01-09 [A caller's next calls wait until the process has caught up](decisions/calls-wait-for-the-process.md)
@@ -222,3 +223,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [A reader of the rules for ends, counts and grants](measurements/a-reader-of-the-rules-for-ends-counts-and-grants.md)
 - 2027-01-09 [A second reading of changed tests and four proofs](measurements/a-second-reading-of-changed-tests-and-four-proofs.md)
 - 2027-01-09 [A record of all promises](measurements/a-record-of-all-promises.md)
+- 2027-01-09 [Torture under the job's word](measurements/torture-under-the-jobs-word.md)

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: superseded by [a seal names its attempts](a-seal-names-its-attempts.md), which rests on the proof below
 
 ## The problem
 

@@ -3,6 +3,7 @@ package streams_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -68,4 +69,42 @@ func TestADeliveredAttemptIsNotDeliveredAgain(t *testing.T) {
 	if err := runTasks(); !errors.Is(err, client.ErrDuplicateFlow) {
 		t.Errorf("the attempt was delivered again: %v", err)
 	}
+}
+
+// The job seals before its retry has opened, and the retry then runs with no coordinator alive.
+func TestANamedAttemptMovesInAnOutageAndIsAwaited(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	c, job := s.register("ann"), s.Client("ann", 0)
+	deliver := func(attempt uint32) {
+		flow := client.Flow{Attempt: attempt}
+		w, err := s.on(0).Send(s.ctx, c.Ticket, flow, "h1")
+		s.check(err)
+		r, err := s.on(1).Receive(s.ctx, c.Ticket, flow)
+		s.check(err)
+		read := drain(r)
+		_, err = w.Write([]byte("hello"))
+		s.check(errors.Join(err, w.Close(), <-read))
+	}
+	deliver(0)
+	deliver(1)
+	seal := client.FirstFlows(1)
+	seal.Attempts = map[client.FlowID]uint32{1: 2}
+	if _, err := job.Seal(s.ctx, c.ID, seal); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a seal of an attempt without its flow gave %v", err)
+	}
+	seal.Attempts = map[client.FlowID]uint32{0: 2}
+	ended := start(func() error { return job.SealAndWaitDelivered(s.ctx, c.ID, seal) })
+	_, err := job.Seal(s.ctx, c.ID, seal)
+	s.check(err)
+	if _, err := job.Seal(s.ctx, c.ID, client.FirstFlows(1)); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("a repeat without the attempt gave %v", err)
+	}
+	if early, err := within(time.Second, ended); early {
+		t.Fatalf("the coflow has ended without attempt 2: %v", err)
+	}
+	revive := s.inject(fault.KillCoordinators, 0)
+	deliver(2)
+	revive()
+	s.check(<-ended)
 }

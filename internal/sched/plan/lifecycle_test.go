@@ -407,8 +407,8 @@ func TestAFailedAttemptDoesNotStandForANamedLowerOne(t *testing.T) {
 	l.want(coflow.Active, "")
 }
 
-func TestARecordFromBeforeProtocol13StandsForNoDelivery(t *testing.T) {
-	l := newTerm(t, Progress{Acked: coflow.FirstFlows(1), Retries: []Retry{{Begun: 1, Over: 1}}})
+func TestAnEarlierReleasesRecordOfARetryStandsForNoDelivery(t *testing.T) {
+	l := newTerm(t, Progress{Acked: coflow.FirstFlows(1), Retries: []Retry{{Over: 1}}})
 	l.Seal(l.now, 1, sealOfTheRetry)
 	l.beat(time.Minute, 0, 1, 2)
 	l.want(coflow.Active, "")

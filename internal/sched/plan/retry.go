@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,13 +19,15 @@ import (
 // order, and more than once.
 type Retry struct {
 	Flow coflow.FlowID
-	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Over has been
-	// delivered, which ends all lower attempts on all hosts. For records from before protocol 13, see restore.
+	// Only, unless it is 0, is the one attempt that the record concerns, and Host is where its reader is. Otherwise Host is
+	// everyHost and Over has been delivered, which ends all lower attempts. For the records of earlier releases, see restore.
 	Only  uint32
 	Host  coflow.Host
 	Begun uint32 // the highest attempt that a reader has asked for
 	Over  uint32 // the highest attempt that was delivered or has failed
 }
+
+const everyHost coflow.Host = math.MaxUint32
 
 type retryKey struct {
 	flow coflow.FlowID
@@ -104,7 +107,7 @@ func (r *retries) find(key retryKey) *knownRetry {
 
 // hasDelivered reports whether that attempt or a later one has arrived.
 func (r *retries) hasDelivered(a coflow.Attempt) bool {
-	known := r.find(retryKey{flow: a.Flow})
+	known := r.find(retryKey{flow: a.Flow, host: everyHost})
 	return known != nil && known.Over >= a.Number
 }
 
@@ -118,7 +121,7 @@ func (c *activeCoflow) hasNamedAttempts() bool {
 
 // recordOf returns what an acknowledgement of a later attempt says.
 func recordOf(ack wire.Acked) Retry {
-	heard := Retry{Flow: ack.Flow, Over: ack.Attempt}
+	heard := Retry{Flow: ack.Flow, Host: everyHost, Over: ack.Attempt}
 	if ack.Stage == wire.Begun {
 		heard = Retry{Flow: ack.Flow, Begun: ack.Attempt}
 	}
@@ -196,11 +199,11 @@ func (r *retries) save() []Retry {
 	return news
 }
 
-// restore takes a checkpoint's records. Before protocol 13 a flow had a single one, whose Over may stand for a failure. Such a
-// record is left out, and the agents repeat what it stood for.
+// restore takes a checkpoint's records. One of an earlier release that is for all of a flow's attempts may stand for a
+// failure as well as for a delivery. It is left out, and the agents repeat what it stood for.
 func (r *retries) restore(saved []Retry) {
 	for _, retry := range saved {
-		if retry.Only != 0 || retry.Over > retry.Begun {
+		if retry.Only != 0 || retry.Host == everyHost {
 			r.merge(retry)
 		}
 	}

@@ -16,3 +16,5 @@ An independent reader refused that trade of a needless failure for a wrong answe
 **Open.** The coflow waits for a dead host that nobody removes. The leader sees the same reports in both cases.
 
 **Tests.** In `internal/sched/plan`: `TestNoCoflowWaitsForAReaderOnARemovedHost`, `TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff`, and the marked `TestAnAbortedRetryWhoseReadersHostHasDiedHoldsUpNoCoflow`.
+
+**Closed** by [a seal that names its attempts](../../decisions/a-seal-names-its-attempts.md). An unnamed retry is no longer owed a wait, so 10 s of silence end it.

@@ -22,3 +22,5 @@ The test shows that one host's cut is enough, and that the sender's knowledge he
 
 **Why seed 3549 was marked later.** It flips with `bce3ac7c`, which moved the simulator from protocol 12 to 13, where a retry waits for the log. With the audit's excuse removed, its longest stall is 0.967 s before that commit, and 1.229 s with it.
 Three later commits give the same figures, so no later fix is the cause. The list of seeds was probably made without that commit.
+
+**Closed** by [a seal that names its attempts](../../decisions/a-seal-names-its-attempts.md). No retry is held any more, and the marks above are gone.
