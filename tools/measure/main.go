@@ -2,11 +2,11 @@
 // repository's root, and then run tools/docs to renew the tables.
 //
 //	go run ./tools/measure list [PATTERN]
-//	go run ./tools/measure run [-jobs N] [-binary FILE] [-commit HASH] PATTERN
+//	go run ./tools/measure run [-jobs N] [-binary FILE] [-commit HASH] [-reports DIR] PATTERN
 //	go run ./tools/measure import -commit HASH [-note TEXT] < LINES
 //	go run ./tools/measure store -name NAME -command TEXT [-variant TEXT] [-commit HASH] [-note TEXT] REPORT...
 //
-// A pattern is a regular expression, which selects from the catalogue by "kind/name/variant". Run also prints a short
+// A pattern is a regular expression, which selects from the catalogue by "kind/name/variant/seed". Run also prints a short
 // line of JSON for each run, and import stores such lines from a machine whose files are not kept. Store takes what
 // any benchmark printed with --json, for the runs that are made by hand: those on real machines and those of Spark.
 package main
@@ -45,7 +45,9 @@ func main() {
 	}
 }
 
-func label(r results.Run) string { return r.Kind + "/" + r.Name + "/" + r.Variant }
+func label(r results.Run) string {
+	return fmt.Sprintf("%s/%s/%s/%d", r.Kind, r.Name, r.Variant, r.Seed)
+}
 
 // selected returns the catalogue's runs whose label matches any of the patterns.
 func selected(patterns []string) ([]results.Run, error) {
@@ -63,7 +65,7 @@ func selected(patterns []string) ([]results.Run, error) {
 func list(patterns []string) error {
 	runs, err := selected(patterns)
 	for _, r := range runs {
-		fmt.Printf("%-40s %s\n", label(r), strings.TrimPrefix(r.Workload+"; "+r.Command, "; "))
+		fmt.Printf("%-46s %s\n", label(r), strings.TrimPrefix(r.Workload+"; "+r.Command, "; "))
 	}
 	return err
 }
@@ -79,6 +81,7 @@ func run(args []string) error {
 	jobs := flags.Int("jobs", 1, "how many runs to make at once; more than 1 suits only simulations")
 	binary := flags.String("binary", "bin/shufflefair", "the build to measure")
 	commit := flags.String("commit", checkedOut(), "the commit of that build")
+	reports := flags.String("reports", "", "a directory that takes each run's whole report, with its timelines and violations")
 	_ = flags.Parse(args)
 	runs, err := selected(flags.Args())
 	if err != nil {
@@ -91,7 +94,7 @@ func run(args []string) error {
 		planned.Commit = *commit
 		group.Go(func() error {
 			began := time.Now()
-			r, err := measure(planned, *binary)
+			r, err := measure(planned, *binary, *reports)
 			if err != nil {
 				return fmt.Errorf("%s: %w", label(planned), err)
 			}
@@ -105,7 +108,7 @@ func run(args []string) error {
 }
 
 // measure makes one run. A run that fails is a result too, and is returned with the reason.
-func measure(planned results.Run, binary string) (results.Run, error) {
+func measure(planned results.Run, binary, reports string) (results.Run, error) {
 	dir, err := os.MkdirTemp("", "measure")
 	if err != nil {
 		return planned, err
@@ -123,6 +126,11 @@ func measure(planned results.Run, binary string) (results.Run, error) {
 	}
 	// A broken promise or a void run gives an exit code as well as a report, and the report says more.
 	output, failure := shell(dir, binary, planned.Command)
+	if reports != "" {
+		if err := os.WriteFile(filepath.Join(reports, strings.ReplaceAll(label(planned), "/", ".")+".json"), output, 0o644); err != nil {
+			return planned, err
+		}
+	}
 	r, err := trim(output)
 	if err != nil {
 		planned.Failure = cmp.Or(failure, err).Error()

@@ -17,6 +17,7 @@ import (
 var (
 	workloadFigures = map[string]string{
 		"small_p50":   "sizes.small.slowdown.p50",
+		"smalls":      "sizes.small.coflows",
 		"small_p99":   "sizes.small.slowdown.p99",
 		"delivered":   "delivered.small.slowdown.p99",
 		"cct_ms":      "sizes.all.cct_ms.mean",
@@ -27,6 +28,8 @@ var (
 		"agent_cores": "machine.agent_cores",
 		"stolen":      "machine.stolen",
 	}
+	// The slowest small coflows' mean time between these events of their timelines is kept as tail.EVENT, after the later.
+	tailEvents  = []string{"admitted", "opened", "last_byte", "word", "complete"}
 	realFigures = map[string]string{
 		"register_ms": "small_path_ms.register.p50",
 		"complete_ms": "small_path_ms.complete.p50",
@@ -70,6 +73,7 @@ type printed struct {
 	Classes  map[string]report.Group   `json:"classes"`
 	Promises map[string]report.Verdict `json:"promises"`
 	Problems []string                  `json:"problems"`
+	Slowest  []map[string]any          `json:"slowest_small"`
 
 	Agents       int                `json:"agents"`
 	CapacityGbps float64            `json:"capacity_gbps"`
@@ -100,6 +104,7 @@ func trim(text []byte) (results.Run, error) {
 		if p.Kind == results.Real {
 			pick(realFigures)
 		}
+		pickTail(p.Slowest, run.Figures)
 		for name, class := range p.Classes {
 			run.Figures[name+".mean"] = class.Slowdown.Mean
 			run.Figures[name+".p99"] = class.Slowdown.P99
@@ -129,6 +134,21 @@ func trim(text []byte) (results.Run, error) {
 		run.Figures[name], _ = strconv.ParseFloat(strconv.FormatFloat(min(x, 1e300), 'g', 4, 64), 64)
 	}
 	return run, nil
+}
+
+// pickTail says where the slowest small coflows' time went, in units of slowdown, so that a large one does not outweigh the others.
+func pickTail(timelines []map[string]any, figures map[string]float64) {
+	for _, timeline := range timelines {
+		var before float64
+		slowdown, _ := lookUp(timeline, "slowdown")
+		whole, _ := lookUp(timeline, "complete")
+		for _, event := range tailEvents {
+			if at, seen := lookUp(timeline, event); seen {
+				figures["tail."+event] += max(0, at-before) / whole * slowdown / float64(len(timelines))
+				before = max(before, at)
+			}
+		}
+	}
 }
 
 // pickProgram keeps what an unmodified program got: with endless streams, and with each number of fetching connections.

@@ -27,7 +27,7 @@ func TestTrimFindsTheFiguresOfASimulation(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"cct_ms", "delivered", "lone.mean", "lone.p99", "makespan_ms", "slowdown", "small_p50", "small_p99", "stall_ms", "unfinished"}
+	want := []string{"cct_ms", "delivered", "lone.mean", "lone.p99", "makespan_ms", "slowdown", "small_p50", "small_p99", "smalls", "stall_ms", "unfinished"}
 	if got := slices.Sorted(maps.Keys(run.Figures)); !slices.Equal(got, want) || run.Figures["cct_ms"] < 3.2 || run.Kind != "simulated" {
 		t.Errorf("got %+v, want the figures %v", run, want)
 	}
@@ -37,5 +37,17 @@ func TestTrimKeepsABrokenPromise(t *testing.T) {
 	run, err := trim([]byte(`{"sizes": {"all": {}}, "promises": {"progress": {"held": false}, "floor": {"held": true, "void": true}}}`))
 	if err != nil || !slices.Equal(run.Broken, []string{"progress"}) || !slices.Equal(run.Void, []string{"floor"}) {
 		t.Errorf("got %+v, %v", run, err)
+	}
+}
+
+func TestTheTailsStepsAddUpToItsMeanSlowdown(t *testing.T) {
+	figures := map[string]float64{}
+	pickTail([]map[string]any{
+		{"slowdown": 10.0, "admitted": 1.0, "opened": 5.0, "last_byte": 4.0, "complete": 10.0}, // The driver heard late of the opening.
+		{"slowdown": 4.0, "admitted": 100.0, "opened": 100.0, "last_byte": 300.0, "word": 400.0, "complete": 400.0},
+	}, figures)
+	want := map[string]float64{"tail.admitted": 1, "tail.opened": 2, "tail.last_byte": 1, "tail.word": 0.5, "tail.complete": 2.5}
+	if !maps.Equal(figures, want) {
+		t.Errorf("got %v, want %v", figures, want)
 	}
 }

@@ -42,6 +42,7 @@ type Options struct {
 	Tenants  []config.Tenant // DefaultTenant alone if empty
 
 	Dir             string                // for credentials, disks and logs; if empty, one that Close removes
+	CoordinatorDir  string                // If set, the coordinators' disks are in a new directory here, which Close removes. No fault of a disk knows of it.
 	HostsPerProcess int                   // 1 if 0
 	Network         *netns.Network        // puts each agent in a namespace; loopback if nil
 	Edit            func(*config.Cluster) // changes the configuration just before it is written; hosts that it adds get no agents
@@ -87,6 +88,7 @@ type Cluster struct {
 	agents    []*process       // each runs HostsPerProcess hosts
 	direct    []*client.Client // one for each member, which knows only that member
 	temporary bool
+	elsewhere string // has the coordinators' disks, unless it is empty
 	cores     affinity
 
 	mu      sync.Mutex // held while processes are started, signalled or sent their conditions
@@ -198,6 +200,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.moveCoordinators(); err != nil {
+		return fmt.Errorf("giving the coordinators a disk of their own: %w", err)
+	}
 	if err := c.connect(); err != nil {
 		return err
 	}
@@ -237,6 +242,27 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 		return nil
 	}
 	return c.AwaitLeases(ctx)
+}
+
+// moveCoordinators leaves a link in the place of each one's data directory, if they are to be elsewhere.
+func (c *Cluster) moveCoordinators() (err error) {
+	if c.options.CoordinatorDir == "" {
+		return nil
+	}
+	parent, err := filepath.Abs(c.options.CoordinatorDir)
+	if err != nil {
+		return err
+	}
+	if c.elsewhere, err = os.MkdirTemp(parent, "shufflefair-"); err != nil {
+		return err
+	}
+	for _, m := range c.Config.Coordinators {
+		disk := filepath.Join(c.elsewhere, m.Name)
+		if err := errors.Join(os.Mkdir(disk, 0o700), os.Symlink(disk, filepath.Join(c.Layout.Coordinator(m.Name), c.Config.Paths.Data))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func startAll(ctx context.Context, processes []*process) error {
@@ -316,8 +342,9 @@ func (c *Cluster) stop() error {
 func (c *Cluster) release() error {
 	_ = c.addresses.Close()                  // It fails only the second time.
 	_ = agent.ForgetMemory(string(c.Layout)) // Otherwise the next agent on this machine tidies up.
+	err := os.RemoveAll(c.elsewhere)         // It does nothing for an empty name.
 	if c.temporary {
-		return os.RemoveAll(string(c.Layout))
+		return errors.Join(err, os.RemoveAll(string(c.Layout)))
 	}
-	return nil
+	return err
 }

@@ -113,10 +113,7 @@ func (e *Executors) take(host int, u update) {
 	case allOpened:
 		d.opening.step()
 	case allReceived:
-		if int64(u.At) > d.job.lastByte.Load() {
-			d.job.lastByte.Store(int64(u.At))
-			d.job.lastHost = coflow.Host(host)
-		}
+		d.job.lastByte.Store(max(d.job.lastByte.Load(), int64(u.At)))
 	case flowFailed:
 		d.fail(errFlowFailed)
 	}

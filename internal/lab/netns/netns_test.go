@@ -149,3 +149,18 @@ func TestAnUplinkIsShapedAndCanBeChanged(t *testing.T) {
 		t.Errorf("%d bytes came in %v: %v", got, time.Since(began), err)
 	}
 }
+
+func TestTuningReachesEachHost(t *testing.T) {
+	n := start(t, Config{Hosts: 2, Rate: 1000 * coflow.Mbps, HostQueue: 50 * time.Millisecond, Packet: 500 * time.Microsecond, LeastRTO: 5 * time.Millisecond})
+	defer n.Close()
+	expect := func(want string, argv ...string) {
+		t.Helper()
+		if shown, err := exec.Command(argv[0], argv[1:]...).Output(); err != nil || !strings.Contains(string(shown), want) {
+			t.Errorf("%v shows %q and %v, want %q", argv, shown, err, want)
+		}
+	}
+	expect("rto_min lock 5ms", n.Wrap(1, "ip", "route")...)
+	expect("gso_max_segs 41 ", n.Wrap(1, "ip", "-d", "link", "show", Interface)...)
+	expect("lat 50ms", n.Wrap(1, "tc", "qdisc", "show", "dev", Interface)...)
+	expect("lat 10ms", "tc", "qdisc", "show", "dev", n.port(1))
+}

@@ -61,7 +61,10 @@ func (f Findings) Print(w io.Writer) {
 	t := NewTable(w)
 	fmt.Fprintln(t, "promise\tverdict\tchecked\tworst")
 	for _, name := range Promises {
-		v := f.Promises[name]
+		v, judged := f.Promises[name]
+		if !judged {
+			continue
+		}
 		worst := ""
 		if v.Limit > 0 && v.Checked > 0 {
 			worst = fmt.Sprintf("%.3f %s (limit %g)", v.Worst, v.Unit, v.Limit)
@@ -81,11 +84,11 @@ func (f Findings) Print(w io.Writer) {
 		fmt.Fprintf(w, "Counted by flows, %s of %s fell on paths that are too long for tenant_share.\n", Duration(e.FlowSlowPathMS), Duration(e.FlowBacklogMS))
 	}
 	for _, name := range Promises {
-		v := f.Promises[name]
+		v, judged := f.Promises[name]
 		if v.Note != "" {
 			fmt.Fprintf(w, "%s: %s\n", name, v.Note)
 		}
-		if !v.Fails() {
+		if !judged || !v.Fails() {
 			continue
 		}
 		fmt.Fprintf(w, "\nViolations of %s (%d in all):\n", name, v.Broken)

@@ -41,7 +41,7 @@ func TestAnOutsideStreamSharesTheLinksWithEitherCarrier(t *testing.T) {
 	}
 	for name, play := range map[string]func(Trial, Testbed) (*Result, error){
 		"agents":    func(x Trial, bed Testbed) (*Result, error) { return Run(t.Context(), x, bed) },
-		"plain TCP": func(x Trial, bed Testbed) (*Result, error) { return RunTCP(t.Context(), x, bed, "cubic") },
+		"plain TCP": func(x Trial, bed Testbed) (*Result, error) { return RunTCP(t.Context(), x, bed, "cubic", "") },
 	} {
 		x := trial(t, time.Second)
 		network := must(netns.New(netns.Config{Hosts: x.Workload.Hosts, Rate: netns.RateFor(x.Workload.Link)}))

@@ -1,6 +1,7 @@
 package runbench
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -66,6 +67,9 @@ func (s *session) servePool(seat Participant, hosts []config.Host) (*load.TCPPoo
 	listener, err := netns.ListenTCP(address)
 	if err != nil {
 		return nil, fmt.Errorf("listening for the other hosts' connections: %w", err)
+	}
+	if err := acceptWith(listener, seat.PlainTCP); err != nil {
+		return nil, errors.Join(err, listener.Close())
 	}
 	dialer := dialerWith(seat.PlainTCP)
 	pool := load.NewTCPPool(s.ctx, func(dst coflow.Host) (*net.TCPConn, error) {
