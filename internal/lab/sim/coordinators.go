@@ -92,7 +92,7 @@ func (c *control) hear(body any) {
 		if l := body.leader; !l.gone && !l.paused() && l.hearsThrough(body.via) {
 			l.via[body.report.Host] = body.via
 			l.planner.Hear(c.now, body.report)
-			l.inquire()
+			l.proposeEndings()
 		}
 	case taskNews:
 		c.hearTask(body)
@@ -243,12 +243,6 @@ func (l *leader) send(scratch *wire.Lease) {
 	}
 }
 
-func (l *leader) inquire() {
-	if !l.gone && !l.paused() {
-		l.proposeEndings()
-	}
-}
-
 func (l *leader) proposeEndings() {
 	if starts := l.planner.Starts(); len(starts) > 0 {
 		l.propose(registry.Starts(starts), nil)
@@ -279,7 +273,11 @@ func (l *leader) Admit(a plan.Admission) {
 // Seal implements registry.Observer.
 func (l *leader) Seal(id coflow.ID, s coflow.Seal) {
 	l.planner.Seal(l.c.now, id, s)
-	l.c.after(time.Nanosecond, l.inquire) // Only a later lease can ask about it.
+	l.c.after(time.Nanosecond, func() { // Its flows may all have arrived.
+		if !l.gone && !l.paused() {
+			l.proposeEndings()
+		}
+	})
 }
 
 // End implements registry.Observer.

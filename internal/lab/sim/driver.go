@@ -100,7 +100,7 @@ func (c *control) newRun(j *job) *run {
 		unusable = c.isDown
 	}
 	j.runs++
-	r.sealing = sealing{sealsFirst: c.sealsFirst(r), finished: map[int]bool{}, entrances: map[coflow.Host]bool{}}
+	r.sealing = sealing{sealsFirst: c.sealsFirst(r), finished: map[int]bool{}}
 	if slices.ContainsFunc(j.spec.Flows, func(f workload.Flow) bool { return unusable(f.Src) || unusable(f.Dst) }) {
 		placed := *j.spec
 		placed.Flows = slices.Clone(placed.Flows)
@@ -190,9 +190,7 @@ func (c *control) hearConnection(r *run, index int, attempt uint32, what taskEve
 		r.connecting--
 	}
 	switch {
-	case what == tunnelOpened:
-		r.entrances[spec.Src] = true
-	case r.seal != nil || r.finished[index] || r.sealsFirst && what == senderFailed:
+	case what == tunnelOpened || r.seal != nil || r.finished[index] || r.sealsFirst && what == senderFailed:
 	case c.hosts[spec.Src].interrupted || c.hosts[spec.Dst].interrupted:
 		r.connecting++
 		c.retry(r, index, attempt+1, false)

@@ -14,17 +14,16 @@ import (
 //   - A job that seals first does so once it has launched its last flow, or opened its last connection. Any attempt at a
 //     stream will do for it. It cannot vouch for connections, and learns from its receivers whether it has succeeded.
 //   - Any other job of streams waits until each flow's reader has finished or has been replaced. It names the
-//     replacements, which have mostly yet to begin.
+//     replacements, which have mostly yet to begin. If none is left to wait for, it may pass on its readers' word.
 //   - Any other job of connections replaces those that a fault breaks, and seals with its receivers' word.
 
 // sealing is what a run knows that bears on its seal.
 type sealing struct {
 	sealsFirst bool
-	connecting int                  // how many connections have been asked for, and are neither open nor refused yet
-	finished   map[int]bool         // the flows whose newest attempt's reader has said that it has everything
-	broke      bool                 // A connection has broken.
-	gaveUp     bool                 // No fault explains that, so the job does not make up for it.
-	entrances  map[coflow.Host]bool // the hosts that have opened a connection
+	connecting int          // how many connections have been asked for, and are neither open nor refused yet
+	finished   map[int]bool // the flows whose newest attempt's reader has said that it has everything
+	broke      bool         // A connection has broken.
+	gaveUp     bool         // No fault explains that, so the job does not make up for it.
 
 	seal          *coflow.Seal // nil until the job has made it
 	sealedTooSoon bool         // A leader that did not know the run has turned its seal down.
@@ -75,6 +74,7 @@ func (c *control) sealIfReady(r *run) {
 		r.seal = &coflow.Seal{Flows: coflow.FirstFlows(len(r.spec.Flows))}
 	case r.knowsLastAttempts():
 		r.seal = &coflow.Seal{Flows: coflow.FirstFlows(len(r.spec.Flows)), Attempts: r.lastAttempts()}
+		r.seal.Received = r.hasEveryWord() && r.job.index%2 == 1
 	default:
 		return
 	}
@@ -111,5 +111,8 @@ func (c *control) sealCoflow(id coflow.ID, s coflow.Seal, done func(registry.Cof
 	for _, named := range s.Attempts {
 		call.Attempts[named.Flow] = named.Number
 	}
-	c.call(call, propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: id, Seal: s}), done)
+	c.call(call, func(l *leader, answer func(registry.Coflow, error)) {
+		settled := s.Received && !s.AcceptBroken && len(s.Flows) == 0 && l.planner.IsSettled(c.now, id)
+		l.propose(registry.Seal{By: registry.Caller{Admin: true}, Coflow: id, Seal: s, Settled: settled}, answer)
+	}, done)
 }

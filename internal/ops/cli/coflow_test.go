@@ -64,7 +64,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
 		{tenant, "status --hosts", exitOK, "1 active, 0 queued, 2 lately ended"},
 		{tenant, "seal c --tunnels", exitOK, "and sealed."},
-		{tenant, "list --state active", exitOK, "c     active  tunnels  "},
+		{tenant, "list --state active", exitOK, "c     active  connections  "},
 		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
 		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
 	} {
