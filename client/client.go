@@ -53,8 +53,6 @@ type Client struct {
 	session *stream.Session // nil without an agent
 	home    homeLink
 	derived bool // the router is another Client's to close
-
-	acceptsDoubts bool
 }
 
 // New checks the configuration. It connects on first use.
@@ -92,7 +90,7 @@ func newClient(r *router, token func() string, agent string) *Client {
 
 func (c *Client) derive(token func() string, agent string) *Client {
 	d := newClient(c.router, token, agent)
-	d.derived, d.acceptsDoubts = true, c.acceptsDoubts
+	d.derived = true
 	return d
 }
 
@@ -103,14 +101,10 @@ func (c *Client) OnHost(agentSocket string) *Client { return c.derive(c.token, a
 // As returns a client that calls with another token. It shares c's connections like one from OnHost.
 func (c *Client) As(token string) *Client { return c.derive(fixed(token), c.agent) }
 
-// WithDoubtfulCounts returns a client whose Get, Find and List do not wait for silent hosts after a failover, and set
-// ServiceInDoubt instead. That is off by default, since a caller who ignores it would read a short count. Use it wherever the
-// count is not needed. It shares c's connections like one from OnHost. See journal/decisions/a-new-leader-knows-or-waits.md.
-func (c *Client) WithDoubtfulCounts() *Client {
-	d := c.derive(c.token, c.agent)
-	d.acceptsDoubts = true
-	return d
-}
+// WithDoubtfulCounts returns a client like c, which shares its connections like one from OnHost.
+//
+// Deprecated: No call waits for silent hosts. See Coflow.ServiceInDoubt.
+func (c *Client) WithDoubtfulCounts() *Client { return c.derive(c.token, c.agent) }
 
 // Close ends the client's calls and streams.
 func (c *Client) Close() error {

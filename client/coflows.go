@@ -38,6 +38,9 @@ const (
 	Unverified = coflow.Unverified // no loss is known that the job has not accepted, but the evidence for Complete is missing
 )
 
+// Withheld is a Coflow's Service while a new leader has yet to hear hosts that may know more of it. Ask again later.
+const Withheld = coflow.Withheld
+
 // A Coflow is what the coordinators know of one coflow. Its times are by the leader's clock, and zero until reached.
 type Coflow struct {
 	ID        ID     `json:"id"`
@@ -50,7 +53,7 @@ type Coflow struct {
 	Flows     uint64 `json:"flows"`           // how many the seal names
 	Tunnels   bool   `json:"tunnels"`         // the seal also takes in every tunnel
 	Width     int    `json:"width"`           // how many hosts the job stated
-	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint; it never falls
+	Service   int64  `json:"service_bytes"`   // delivered as of the last durable checkpoint, or Withheld; it never falls
 	Inherited int64  `json:"inherited_bytes"` // see Registration.Continues
 
 	// Job is that of the Registration. Expected is what its earlier runs led the scheduler to expect, or 0.
@@ -61,9 +64,10 @@ type Coflow struct {
 	AcceptBroken bool `json:"accept_broken,omitempty"`
 	// ServiceIsLowerBound is set until about a second after the end, and for good if a fault may have cost Service some bytes.
 	ServiceIsLowerBound bool `json:"service_is_lower_bound,omitempty"`
-	// ServiceInDoubt names the silent hosts that may know of any amount more, and the remedy. A look-up waits for them
-	// instead, unless its client is from WithDoubtfulCounts.
+	// ServiceInDoubt says why Service is Withheld, and is otherwise empty. It names the hosts that may know more, and the remedy.
 	ServiceInDoubt string `json:"service_in_doubt,omitempty"`
+	// ServiceSaved is then what the coordinators have saved, which may lack any amount.
+	ServiceSaved int64 `json:"saved_bytes,omitempty"`
 
 	// Inferred says that no job has registered it. Only ListInferred gives such coflows.
 	Inferred bool `json:"inferred,omitempty"`
@@ -133,8 +137,6 @@ func (r Registration) request() *apiv1.RegisterRequest {
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,
 		Provisional: r.Provisional,
-
-		AcceptDoubtfulService: true,
 	}
 	if r.IdleTimeout != 0 {
 		request.IdleTimeout = durationpb.New(r.IdleTimeout)
@@ -250,7 +252,7 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 	request := &apiv1.SealRequest{
 		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
-		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller, AcceptDoubtfulService: true,
+		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
 	}
 	request.Attempts = maps.Clone(s.Attempts)
 	for _, r := range s.Flows {
@@ -261,7 +263,7 @@ func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 
 // Get looks a coflow up. It reflects every change that was acknowledged before the call.
 func (c *Client) Get(ctx context.Context, id ID) (Coflow, error) {
-	request := &apiv1.GetRequest{Id: uint64(id), AcceptDoubtfulService: c.acceptsDoubts}
+	request := &apiv1.GetRequest{Id: uint64(id)}
 	return c.callAbout(ctx, id, apiv1.CoflowServiceGetProcedure, request, new(apiv1.GetResponse))
 }
 
@@ -270,7 +272,7 @@ func (c *Client) Find(ctx context.Context, tenant, name string) (Coflow, error) 
 	if err := c.router.awaitCommit(ctx, name); err != nil {
 		return Coflow{}, err
 	}
-	request := &apiv1.GetRequest{Tenant: tenant, Name: name, AcceptDoubtfulService: c.acceptsDoubts}
+	request := &apiv1.GetRequest{Tenant: tenant, Name: name}
 	return c.callForCoflow(ctx, apiv1.CoflowServiceGetProcedure, request, new(apiv1.GetResponse))
 }
 
@@ -291,7 +293,7 @@ func (c *Client) untilEnded(ctx context.Context, id ID, cf Coflow, err error) (C
 }
 
 func (c *Client) waitOnce(ctx context.Context, id ID, untilAdmitted bool) (Coflow, error) {
-	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait(), AcceptDoubtfulService: true}
+	request := &apiv1.WaitRequest{Id: uint64(id), UntilAdmitted: untilAdmitted, Timeout: longWait()}
 	return c.callAbout(ctx, id, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse))
 }
 
@@ -315,7 +317,7 @@ func (c *Client) List(ctx context.Context, f Filter) ([]Coflow, error) {
 		return nil, err
 	}
 	const pageSize = 1000
-	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize, AcceptDoubtfulService: c.acceptsDoubts}
+	request := &apiv1.ListRequest{Tenant: f.Tenant, Limit: pageSize}
 	for _, s := range f.States {
 		request.States = append(request.States, apiv1.State(s))
 	}
@@ -408,5 +410,6 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		AcceptBroken:        cf.GetAcceptBroken(),
 		ServiceIsLowerBound: cf.GetServiceIsLowerBound(),
 		ServiceInDoubt:      cf.GetServiceInDoubt(),
+		ServiceSaved:        cf.GetSavedBytes(),
 	}
 }

@@ -170,7 +170,7 @@ func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked 
 // came before the ticket, and so cast no doubt on its connections.
 func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, answer *apiv1.RegisterResponse, asked time.Time) error {
 	request = proto.CloneOf(request)
-	request.AskOfStarts, request.AcceptDoubtfulService = true, true
+	request.AskOfStarts = true
 	err := c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 	missed, is := detailOf[*apiv1.MissedStarts](err)
 	if !is {

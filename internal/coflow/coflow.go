@@ -81,6 +81,17 @@ const (
 	TB Bytes = 1e12
 )
 
+// Withheld stands in an answer for a count that a new leader cannot vouch for yet.
+const Withheld = -1
+
+// RoundedCount is Rounded for a count in an answer, which may be Withheld.
+func (b Bytes) RoundedCount() string {
+	if b == Withheld {
+		return "withheld"
+	}
+	return b.Rounded()
+}
+
 // Rounded writes the amount for people, with three digits and a unit.
 func (b Bytes) Rounded() string {
 	n := float64(b)

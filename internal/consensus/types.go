@@ -100,13 +100,20 @@ type Message struct {
 	Writing  bool        // With the answer to a heartbeat, this says that the sender is waiting for its disk.
 	Asked    coflow.Time // when a candidate asked for a vote, on its clock. A vote repeats that of the latest request.
 	Listed   uint64      // With a request for a vote, the index of the sender's latest roster, if that has it at From's address.
-	Word     uint8       // With a heartbeat, what the leader's application wants its successor to know, or 0.
+	Vouching Vouching    // A leader's heartbeat or append has the leader's own, and a vote the last that the voter has heard.
 
 	Inquiry *Inquiry
 	Answer  *Answer
 	Fetch   *Fetch
 	Copy    *Copy
 	Notice  *ShutdownNotice
+}
+
+// A Vouching says whether a leader's application vouches for the log. Unlike an entry, it gets through while the log is stalled.
+// The zero value says nothing.
+type Vouching struct {
+	Term, Number uint64 // A later one of the term has a higher number.
+	Vouches      bool
 }
 
 // Bulky reports whether a message may be large. Small messages must not queue behind bulky ones.

@@ -51,7 +51,7 @@ func (s insightService) Search(ctx context.Context, request *apiv1.SearchRequest
 		answer.Tenants = append(answer.Tenants, t.Name)
 		if request.Tenant == "" || request.Tenant == t.Name {
 			query.By = registry.Caller{Tenant: t.ID}
-			more, err := call.term.currentCoflows(query, countIsNeeded)
+			more, err := call.term.currentCoflows(query)
 			if err != nil {
 				return nil, err
 			}

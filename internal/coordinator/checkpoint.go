@@ -27,19 +27,17 @@ const (
 func (t *term) checkpoint() {
 	inFlight := make(chan struct{}, maxCheckpoints)
 	buffers := sync.Pool{New: func() any { return new(plan.CheckpointBuffer) }}
-	inherited := t.inherited.Load()
 	for due := clock.Now(); clock.Pause(t.ctx, due-clock.Now()); due = max(due+plan.CheckpointPeriod, clock.Now()) {
-		t.noteSaves()
+		t.saved.advance()
 		if max(len(inFlight), len(t.saved.flying)) > maxCheckpoints-maxPieces {
 			continue
 		}
 		buffer := buffers.Get().(*plan.CheckpointBuffer)
-		progress, taken := t.takeCheckpoint(buffer, inherited)
-		inherited = taken.inherited
+		progress, taken := t.takeCheckpoint(buffer)
 		pieces, began := cut(progress), clock.Now()
 		taken.unsavedPieces.Store(int32(len(pieces)))
 		t.saved.flying = append(t.saved.flying, taken)
-		t.noteSaves()
+		t.saved.advance()
 		if len(pieces) == 0 && len(inFlight) == 0 {
 			t.intake.noteSaved(taken.reportsUpTo)
 		}
@@ -57,9 +55,9 @@ func (t *term) checkpoint() {
 	}
 }
 
-// takeCheckpoint is given what the planner lacked at the last one.
-func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer, last *inheritedCounts) (progress []plan.Progress, taken *takenCheckpoint) {
-	taken = &takenCheckpoint{inherited: last}
+func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer) (progress []plan.Progress, taken *takenCheckpoint) {
+	last := t.saved.newest.Load().inherited
+	taken = &takenCheckpoint{at: clock.Now(), inherited: last, superseded: make(chan struct{})}
 	t.withPlanner(func(p *plan.Planner, now coflow.Time) {
 		t.backlogLock.Lock()
 		taken.reportsUpTo = t.backlog.TakenUpTo(now)
@@ -74,9 +72,10 @@ func (t *term) takeCheckpoint(buffer *plan.CheckpointBuffer, last *inheritedCoun
 		p.Saved(now, t.saved.upTo)
 		if !last.areWhole() {
 			heard := last.heardLiving || p.HasHeardAll() || !awaitsHosts(now-t.ready, p.HostsKeepComing(now)) && !t.lacksLivingHosts(p, now)
-			taken.inherited = &inheritedCounts{p.Gaps(now), last.owedUpTo, heard, make(chan struct{})}
+			taken.inherited = inheritedCounts{p.Gaps(now), heard}
 		}
 	})
+	t.saved.newest.Store(taken)
 	return progress, taken
 }
 

@@ -151,7 +151,7 @@ func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.Regis
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
 	began := time.Now()
-	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
+	done = c.term.withCurrentCount(done)
 	counted := func(found registry.Coflow, err error) {
 		c.term.counts.registration(found.State, err)
 		if err == nil && found.State == coflow.Queued {
@@ -234,7 +234,7 @@ func (c *Coordinator) sealed(found registry.Coflow, err error) (*apiv1.SealRespo
 }
 
 func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
-	done = c.term.withCurrentCount(done, request.AcceptDoubtfulService)
+	done = c.term.withCurrentCount(done)
 	id := coflow.ID(request.Id)
 	flows, err := flowsOf(request)
 	attempts := coflow.AttemptsOf(request.Attempts)
@@ -325,25 +325,13 @@ func (s coflowService) Cancel(ctx context.Context, request *apiv1.CancelRequest)
 
 func (c call) cancel(request *apiv1.CancelRequest, done reply) (_ func()) {
 	cancel := registry.Cancel{By: c.by, Coflow: coflow.ID(request.Id), Reason: coflow.Printable(request.Reason)}
-	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+	c.readOrWrite(c.term.withCurrentCount(done), func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.Get(c.by, cancel.Coflow)
 		if err != nil || found.State.Ended() {
 			return found, nil, err
 		}
 		return found, cancel, nil
-	}
-	found, _, _ := c.term.state.lookUp(look)
-	if !c.term.mayLag()(found) {
-		c.readOrWrite(done, look)
-		return nil
-	}
-	go func() { // Silent hosts hold up no ending. The count rises when they return.
-		if err := c.term.awaitCounts(found, countIsOptional); err != nil {
-			done(registry.Coflow{}, err)
-		} else {
-			c.readOrWrite(done, look)
-		}
-	}()
+	})
 	return nil
 }
 
@@ -356,7 +344,7 @@ func (s coflowService) Get(ctx context.Context, request *apiv1.GetRequest) (*api
 }
 
 func (c call) get(request *apiv1.GetRequest, done reply) (_ func()) {
-	c.readOrWrite(c.term.withCurrentCount(done, request.AcceptDoubtfulService), func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
+	c.readOrWrite(c.term.withCurrentCount(done), func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		if request.Name == "" {
 			found, err = r.Get(c.by, coflow.ID(request.Id))
 			return found, nil, err
@@ -399,7 +387,7 @@ func (s coflowService) List(ctx context.Context, request *apiv1.ListRequest) (*a
 			query.States = append(query.States, coflow.State(state))
 		}
 	}
-	found, err := call.term.currentCoflows(query, request.AcceptDoubtfulService)
+	found, err := call.term.currentCoflows(query)
 	if err != nil {
 		return nil, err
 	}
@@ -458,7 +446,7 @@ func (c call) wait(request *apiv1.WaitRequest, done reply) (abandon func()) {
 	if request.KeepAlive {
 		c.keepAlive(coflow.ID(request.Id))
 	}
-	done = c.term.withCurrentCount(c.whileTokenHolds(done), request.AcceptDoubtfulService)
+	done = c.term.withCurrentCount(c.whileTokenHolds(done))
 	return c.startWait(&waiter{coflow: coflow.ID(request.Id), untilAdmitted: request.UntilAdmitted, maxDelay: maxDelay}, done)
 }
 
@@ -531,15 +519,16 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 	}
 	tenant, _ := c.Setup().Tenant(cf.Tenant)
 	var doubt string
-	if cf.State == coflow.Active && cf.LowerBound && !cf.ID.Inferred() {
-		doubt = c.whyInDoubt().Error()
+	var saved coflow.Bytes
+	if cf.Service == coflow.Withheld {
+		doubt, saved = c.whyInDoubt(), c.savedCount(cf.ID)
 	}
 	return &apiv1.Coflow{
 		Id: uint64(cf.ID), Tenant: tenant.Name, Name: cf.Name, State: apiv1.State(cf.State), Reason: cf.Reason,
 		Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken, Inferred: cf.ID.Inferred(),
-		Job: cf.Job, ExpectedBytes: int64(cf.Expected), ServiceInDoubt: doubt,
+		Job: cf.Job, ExpectedBytes: int64(cf.Expected), ServiceInDoubt: doubt, SavedBytes: int64(saved),
 	}, nil
 }
 

@@ -131,7 +131,7 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 
 	raft := c.replicaConfig()
 	raft.Listener = forRaft
-	raft.Lead, raft.Word = c.lead, c.wordOnCounts
+	raft.Lead, raft.Vouches = c.lead, c.vouchesForCounts
 	raft.MeansToGrow = c.hasLeftLonePorts()
 	c.replica, err = replica.Open(raft, c.state)
 	if err != nil {

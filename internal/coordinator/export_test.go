@@ -1,8 +1,9 @@
 package coordinator
 
 import (
+	"context"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -63,36 +64,32 @@ func (c *Coordinator) IsAwaited(id coflow.ID) bool {
 	return t.waiters.byCoflow[id] != nil
 }
 
-// AbsentHosts returns those that the log lists.
-func (c *Coordinator) AbsentHosts() []coflow.Host {
-	c.state.mu.RLock()
-	defer c.state.mu.RUnlock()
-	return c.state.registry.Predecessor().Absent
-}
-
 // InheritedGaps returns what the leader lacks, and whether it has heard its living hosts.
 func (c *Coordinator) InheritedGaps() (plan.Gaps, bool) {
 	if t := c.leading(); t != nil {
-		counts := t.inherited.Load()
+		counts := t.saved.whole.Load().inherited
 		return counts.Gaps, counts.heardLiving
 	}
 	return plan.Gaps{}, false
 }
 
-// JudgeCounts returns what the leader's leases would say. It takes no lock that StallPlanner holds.
-func (c *Coordinator) JudgeCounts() (lag, current bool) { return c.leading().judgeCounts(clock.Now()) }
+// VouchesForCounts returns what the leader's heartbeats say. It takes no lock that StallPlanner holds.
+func (c *Coordinator) VouchesForCounts() bool {
+	t := c.leading()
+	return t != nil && c.vouchesForCounts(t.number)
+}
 
-// HostReturned is like JudgeCounts.
-func (c *Coordinator) HostReturned() bool { return c.leading().hostReturned() }
+// TrustsItsPredecessor reports whether the leader knows that the last one vouched.
+func (c *Coordinator) TrustsItsPredecessor() bool {
+	t := c.leading()
+	return t != nil && t.predecessorVouched
+}
+
+// Confirm returns once a majority has had a heartbeat. It takes no lock that StallPlanner holds.
+func (c *Coordinator) Confirm(ctx context.Context) error { return c.replica.Confirm(ctx) }
 
 // TakeReport is as if an agent had sent one.
 func (c *Coordinator) TakeReport(r *wire.Report) { c.takeReports([]*wire.Report{r}) }
-
-// Predecessor returns what the log would tell the next leader.
-func (c *Coordinator) Predecessor() (last plan.Predecessor) {
-	c.state.read(func(r *registry.Registry) { last = r.Predecessor() })
-	return last
-}
 
 // Directory returns what agents are told.
 func (c *Coordinator) Directory() wire.Directory { return c.directory() }

@@ -104,7 +104,7 @@ func TestServiceAndAcknowledgementsSurviveAFailover(t *testing.T) {
 	eventually(t, "a checkpoint", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 200_000 })
 
 	must(0, c.Stop(settled(t, c)))(t)
-	if first := must(job.Get(ctx, cf.ID))(t); first.Service != 200_000 {
+	if first := awaitCount(t, func() (client.Coflow, error) { return job.Get(ctx, cf.ID) }); first.Service != 200_000 {
 		t.Fatalf("the new leader's first count is %d", first.Service)
 	}
 	must(job.Seal(ctx, cf.ID, client.FirstFlows(2)))(t)

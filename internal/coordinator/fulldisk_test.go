@@ -72,20 +72,22 @@ func TestARetryBeginsWhileACompletionWaitsForTheDisk(t *testing.T) {
 }
 
 // VF3. An absent host tells of some bytes while the log takes nothing, and then leaves again.
-func TestALeaderWarnsOfAReturnUntilItsLogHasCaughtUp(t *testing.T) {
+func TestALeaderVouchesForNoCountUntilItsLogHasCaughtUp(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	full := restartOnADiskThatFills(t, c)
 	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
 	leader := c.Members[0]
-	eventually(t, "the log lists all hosts as absent", func() bool { return len(leader.AbsentHosts()) == coordinatortest.Hosts })
+	eventually(t, "the leader vouches", leader.VouchesForCounts)
 	full.Store(true)
 	leader.TakeReport(&wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
 	time.Sleep(5 * time.Second)
-	eventually(t, "leases say that a host has returned", leader.HostReturned)
+	if leader.VouchesForCounts() {
+		t.Error("it vouches for a log that lacks the host's bytes")
+	}
 	full.Store(false)
-	eventually(t, "they cease to", func() bool { return !leader.HostReturned() })
+	eventually(t, "it vouches again", leader.VouchesForCounts)
 }
 
 func restartOnADiskThatFills(t *testing.T, c *cluster) (full *atomic.Bool) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -14,20 +16,23 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// The last leader may have saved no count for many seconds, as when its log took no entries. So a new leader shows the count
-// of a coflow that it has inherited only once it has heard the hosts that may know more, and saved what they say.
-// Package plan's inherited.go says which those are.
+// The log may lack bytes that were delivered before this term. So an answer has the count of an inherited coflow only once the
+// leader has heard the hosts that may know more, and has saved what they said. Package plan's inherited.go says which hosts those are.
+// While one of them is unheard, the call answers at once and withholds the count. After that it waits for the one commit.
+// If the last leader vouched, no silent host can hold up a count for long, and a call also waits for the living hosts' first reports.
+//
+// Whoever shows a count loads savedCounts.whole first, and reads the registry afterwards. No lock is held in between.
 
 const (
-	// countsPatience bounds a call's wait for that. The call then fails, and is safe to repeat.
+	// countsPatience bounds a call's wait for the commit. The call then fails, and is safe to repeat.
 	countsPatience = 5 * time.Second
-	// silenceGrace is the age of a term from which silent hosts hold up no call that can do without a count.
-	silenceGrace = countsPatience - time.Second
-
-	countIsOptional, countIsNeeded = true, false
+	// firstReportsPatience is the age of a term from which no call waits for first reports.
+	firstReportsPatience = failoverBacklog + 500*time.Millisecond
 
 	maxHostsNamed = 5
 )
+
+var errCountsUnsaved = unavailable(errors.New("the new leader has yet to save the coflows' counts"))
 
 // awaitsHosts reports whether a term of some age still waits for hosts of which it knows nothing. The first reports of a
 // very large cluster can take longer than failoverBacklog.
@@ -41,141 +46,173 @@ func (t *term) lacksLivingHosts(p *plan.Planner, now coflow.Time) bool {
 	return t.wasDeaf(now) || p.LacksFirstReport(now, t.renewals.appendHosts(t.agentServer.Bridged()))
 }
 
-var errCountsUnsaved = errors.New("the new leader has yet to save the coflows' counts")
-
-// inheritedCounts says what the log may lack of the counts from before the term. It is replaced, and never changed.
+// inheritedCounts says what a checkpoint may lack of the counts from before the term.
 type inheritedCounts struct {
 	plan.Gaps
-	owedUpTo    coflow.Arrival // goes with Owing
-	heardLiving bool           // The log has the first reports of the hosts that are not late.
-	replaced    chan struct{}  // is closed then
+	heardLiving bool // It has the first reports of the hosts that are not late.
 }
 
-func (c *inheritedCounts) areWhole() bool {
-	return c.heardLiving && len(c.Hosts)+len(c.Owing)+len(c.Tenants) == 0
+func (c inheritedCounts) lackOnlySilentHosts() bool { return c.heardLiving && len(c.Tenants) == 0 }
+
+func (c inheritedCounts) areWhole() bool { return c.lackOnlySilentHosts() && len(c.Hosts) == 0 }
+
+// doubtedTickets are provisional ones from before the term, whose coflows enter the log while hosts are unheard. Their flows are
+// older than their records. The quotas that were out at the term's start bound them.
+type doubtedTickets struct {
+	admittedAt sync.Map      // from coflow.ID to coflow.Time
+	last       atomic.Uint64 // the highest coflow.Arrival among them
 }
 
-func (c *inheritedCounts) have(tenant coflow.Tenant, arrival coflow.Arrival) bool {
-	return c.heardLiving && len(c.Hosts) == 0 && (len(c.Owing) == 0 || arrival > c.owedUpTo) && !slices.Contains(c.Tenants, tenant)
-}
-
-// owed returns what the next leader must go on waiting for.
-func (c *inheritedCounts) owed(lastInherited coflow.Arrival) plan.Owed {
-	switch {
-	case len(c.Hosts) > 0:
-		return plan.Owed{By: union(c.Hosts, c.Owing), UpTo: lastInherited}
-	case len(c.Owing) > 0:
-		return plan.Owed{By: c.Owing, UpTo: c.owedUpTo}
+// doubt comes before the planner is asked what such a ticket's flows have moved.
+func (t *term) doubt(id coflow.ID) {
+	if !t.saved.whole.Load().inherited.areWhole() {
+		t.doubted.admittedAt.LoadOrStore(id, coflow.Time(0))
 	}
-	return plan.Owed{}
 }
 
-// mayLag returns a test for the coflows whose counts may still be the last leader's. Call it before reading them.
-func (t *term) mayLag() func(registry.Coflow) bool {
-	counts := t.inherited.Load()
-	return func(c registry.Coflow) bool { return t.lags(counts, c) }
-}
-
-func (t *term) lags(counts *inheritedCounts, c registry.Coflow) bool {
-	arrival := t.countedSince(c)
-	return c.State == coflow.Active && arrival <= t.lastInherited && !counts.have(c.Tenant, arrival)
-}
-
-// countedSince places a coflow whose ticket was redeemed in doubt before all others, since its flows are older than its record.
-func (t *term) countedSince(c registry.Coflow) coflow.Arrival {
-	if _, doubted := t.doubted.ids.Load(c.ID); doubted {
-		return 0
+// noteAdmission runs under the registry's lock, once the planner's inbox has the coflow.
+func (d *doubtedTickets) noteAdmission(ticket coflow.Ticket) {
+	if _, doubted := d.admittedAt.Load(ticket.Coflow); doubted {
+		d.admittedAt.Store(ticket.Coflow, clock.Now())
+		d.last.Store(uint64(max(d.newest(), ticket.Arrival)))
 	}
-	return c.Arrival.Or(c.ID)
 }
 
-func (t *term) waitIsOver(counts *inheritedCounts, of registry.Coflow, optional bool) bool {
-	return counts.have(of.Tenant, t.countedSince(of)) || optional && t.lacksOnlySilentHosts(counts, of.Tenant)
+func (d *doubtedTickets) newest() coflow.Arrival { return coflow.Arrival(d.last.Load()) }
+
+// missesHosts reports whether a checkpoint was taken while some host that may know more of a coflow's count was unheard.
+func (t *term) missesHosts(k *takenCheckpoint, c registry.Coflow) bool {
+	if !c.ServiceIsLowerBound() || k.inherited.areWhole() {
+		return false
+	}
+	order := c.Arrival.Or(c.ID)
+	if _, doubted := t.doubted.admittedAt.Load(c.ID); doubted {
+		order = 0
+	}
+	counts := &k.inherited
+	return order <= t.lastInherited && (!counts.heardLiving || slices.Contains(counts.Tenants, c.Tenant) || len(counts.Hosts) > 0 && order <= t.owedUpTo)
 }
 
-func (t *term) lacksOnlySilentHosts(counts *inheritedCounts, tenant coflow.Tenant) bool {
-	return counts.heardLiving && !slices.Contains(counts.Tenants, tenant) && clock.Now()-t.ready >= silenceGrace
+// lacks reports whether a log that has a checkpoint's round may lack some of a coflow's bytes from before the term.
+func (t *term) lacks(k *takenCheckpoint, c registry.Coflow) bool {
+	at, doubted := t.doubted.admittedAt.Load(c.ID)
+	return doubted && k.at <= at.(coflow.Time) || t.missesHosts(k, c)
 }
 
-func (t *term) awaitCounts(of registry.Coflow, optional bool) error {
-	return t.awaitInherited(func(c *inheritedCounts) bool { return t.waitIsOver(c, of, optional) })
-}
-
-func (t *term) awaitInherited(enough func(*inheritedCounts) bool) error {
+// awaitSaves returns once the log has the inherited bytes of each of some coflows, or else a host is unheard that may know of them.
+// Its result is what the log has by then.
+func (t *term) awaitSaves(coflows []registry.Coflow) (*takenCheckpoint, error) {
 	timeout := time.After(countsPatience)
-	for counts := t.inherited.Load(); !enough(counts); counts = t.inherited.Load() {
+	var young <-chan time.Time
+	if left := t.ready + firstReportsPatience - clock.Now(); t.predecessorVouched && left > 0 {
+		young = time.After(left)
+	}
+	for {
+		whole, newest := t.saved.whole.Load(), t.saved.newest.Load()
+		comesSoon := func(c registry.Coflow) bool {
+			return t.lacks(whole, c) && (!t.missesHosts(newest, c) || young != nil && !newest.inherited.heardLiving)
+		}
+		if !slices.ContainsFunc(coflows, comesSoon) {
+			return whole, nil
+		}
 		select {
-		case <-counts.replaced:
+		case <-whole.superseded:
+		case <-young:
+			young = nil
 		case <-t.ctx.Done():
-			return replica.ErrLeadershipLost
+			return nil, replica.ErrLeadershipLost
 		case <-timeout:
-			return unavailable(t.whyUnsaved(counts))
+			return nil, errCountsUnsaved
 		}
 	}
+}
+
+// mendCounts takes coflows that were read after the log had a checkpoint's round. It renews or withholds each count that may be short.
+func (t *term) mendCounts(before *takenCheckpoint, coflows []registry.Coflow) error {
+	whole, err := t.awaitSaves(coflows)
+	if err != nil {
+		return err
+	}
+	t.state.read(func(r *registry.Registry) {
+		for i, c := range coflows {
+			if !t.lacks(before, c) {
+				continue
+			}
+			coflows[i].Service = coflow.Withheld
+			if now, err := r.Get(registry.Caller{Admin: true}, c.ID); err == nil && !t.lacks(whole, c) {
+				coflows[i].Service = now.Service
+			}
+		}
+	})
 	return nil
 }
 
-func (t *term) whyUnsaved(counts *inheritedCounts) error {
-	silent := counts.owed(t.lastInherited).By
-	if len(silent) == 0 {
-		return errCountsUnsaved
-	}
-	var names []string
-	for _, id := range silent[:min(len(silent), maxHostsNamed)] {
-		h, _ := t.Setup().Host(id)
-		names = append(names, h.Name)
-	}
-	if len(silent) > len(names) {
-		names = append(names, fmt.Sprintf("and %d more", len(silent)-len(names)))
-	}
-	return fmt.Errorf("%w, since it waits for silent hosts (%s): start their agents, or drop them with `shufflefair host remove`",
-		errCountsUnsaved, strings.Join(names, ", "))
+// currentCoflows is like Coflows, but has no count that may be short.
+func (t *term) currentCoflows(q registry.Query) ([]registry.Coflow, error) {
+	before := t.saved.whole.Load()
+	found := t.Coflows(q)
+	return found, t.mendCounts(before, found)
 }
 
-func (c *Coordinator) whyInDoubt() error {
-	if t := c.leading(); t != nil {
-		return t.whyUnsaved(t.inherited.Load())
-	}
-	return errCountsUnsaved
-}
-
-// currentCoflows is like Coflows, but waits for any count that may lag.
-func (t *term) currentCoflows(q registry.Query, optional bool) ([]registry.Coflow, error) {
-	for {
-		counts := t.inherited.Load()
-		found := t.Coflows(q)
-		first := slices.IndexFunc(found, func(c registry.Coflow) bool { return t.lags(counts, c) && !t.waitIsOver(counts, c, optional) })
-		if first < 0 {
-			for i := range found {
-				found[i].LowerBound = found[i].LowerBound || t.lags(counts, found[i])
+// withheldCoflows returns all of a caller's coflows whose counts are withheld. The log then has the inherited bytes of the others.
+func (t *term) withheldCoflows(by registry.Caller) (withheld []registry.Coflow, err error) {
+	before := t.saved.whole.Load()
+	t.state.read(func(r *registry.Registry) {
+		for c := range r.Rising(by) {
+			if t.lacks(before, c) {
+				withheld = append(withheld, c)
 			}
-			return found, nil
 		}
-		if err := t.awaitCounts(found[first], optional); err != nil {
-			return nil, err
-		}
+	})
+	whole, err := t.awaitSaves(withheld)
+	if err != nil {
+		return nil, err
 	}
+	return slices.DeleteFunc(withheld, func(c registry.Coflow) bool { return !t.lacks(whole, c) }), nil
 }
 
-// withCurrentCount returns a reply that holds back a coflow whose count may lag, and then passes it on with its new count.
-func (t *term) withCurrentCount(done reply, optional bool) reply {
-	if t.inherited.Load().areWhole() {
-		return done
-	}
-	mayLag := t.mayLag()
+// withCurrentCount returns a reply that passes on no count that may be short. It must be called before the coflow is read.
+func (t *term) withCurrentCount(done reply) reply {
+	before := t.saved.whole.Load()
 	return func(found registry.Coflow, err error) {
-		if err != nil || !mayLag(found) {
+		if err != nil || !t.lacks(before, found) {
 			done(found, err)
 			return
 		}
 		go func() {
-			err := t.awaitCounts(found, optional)
-			found.LowerBound = optional && t.mayLag()(found)
-			t.state.read(func(r *registry.Registry) {
-				now, _ := r.Get(registry.Caller{Admin: true}, found.ID)
-				found.Service = max(found.Service, now.Service)
-			})
-			done(found, err)
+			one := []registry.Coflow{found}
+			err := t.mendCounts(before, one)
+			done(one[0], err)
 		}()
 	}
+}
+
+// whyInDoubt gives the reason that goes with a withheld count.
+func (c *Coordinator) whyInDoubt() string {
+	var unheard inheritedCounts
+	if t := c.leading(); t != nil {
+		unheard = t.saved.whole.Load().inherited
+	}
+	if !unheard.heardLiving || len(unheard.Hosts) == 0 {
+		return "the new leader has yet to hear all that its hosts know of the count: ask again shortly"
+	}
+	var names []string
+	for _, id := range unheard.Hosts[:min(len(unheard.Hosts), maxHostsNamed)] {
+		h, _ := c.Setup().Host(id)
+		names = append(names, h.Name)
+	}
+	if more := len(unheard.Hosts) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return fmt.Sprintf("the new leader has yet to hear hosts that may know more of the count (%s): start their agents, or drop them with `shufflefair host remove`",
+		strings.Join(names, ", "))
+}
+
+// savedCount returns what the log has of a count that is withheld.
+func (c *Coordinator) savedCount(id coflow.ID) (saved coflow.Bytes) {
+	c.state.read(func(r *registry.Registry) {
+		found, _ := r.Get(registry.Caller{Admin: true}, id)
+		saved = found.Service
+	})
+	return saved
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // restartAndTell restarts a lone member, and has a host tell its new term of some marks. No agent runs. On a crowded
@@ -29,6 +31,25 @@ func restartAndTell(t *testing.T, c *cluster, marks []wire.Watermark) {
 			}
 		})
 	}
+}
+
+// awaitCount repeats a call until it shows a count.
+func awaitCount(t *testing.T, ask func() (client.Coflow, error)) (shown client.Coflow) {
+	t.Helper()
+	eventually(t, "a count", func() bool {
+		shown = must(ask())(t)
+		return !isWithheld(t, shown)
+	})
+	return shown
+}
+
+func isWithheld(t *testing.T, cf client.Coflow) bool {
+	t.Helper()
+	withheld := cf.Service == client.Withheld
+	if withheld != (cf.ServiceInDoubt != "") || withheld && !cf.ServiceIsLowerBound {
+		t.Errorf("the count and its flags disagree: %+v", cf)
+	}
+	return withheld
 }
 
 // C111 and C112. The last leader saved none of the counts, which are in every shard of the planner.
@@ -72,7 +93,7 @@ func TestANewLeadersFirstAnswersHaveWhatItsHostsHaveTold(t *testing.T) {
 			restartAndTell(t, c, marks)
 			job = connect(t, c, "ads")
 			for _, cf := range all {
-				if shown := must(ask(ctx, job, cf))(t); shown.Service != size {
+				if shown := awaitCount(t, func() (client.Coflow, error) { return ask(ctx, job, cf) }); shown.Service != size {
 					t.Errorf("coflow %s has a count of %d, want %d", shown.Name, shown.Service, size)
 				}
 			}
@@ -100,100 +121,130 @@ func TestANewLeadersCountIsALowerBoundUntilALateHostRaisesIt(t *testing.T) {
 	eventually(t, "the late host's count", func() bool { return must(job.Get(ctx, cf.ID))(t).Service == 1000 })
 }
 
-// U8. A stalled planner makes no lease, so only renewals can warn the hosts. One host has left long before, and is not waited for.
-func TestANewLeaderWaitsForAHostThatLeftWhileThePlannerStalled(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
-	c := coordinatortest.New(t, 1)
-	must(0, c.StartAgents())(t)
-	cf := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
-	old, early, late := c.Members[c.Leader(t)], c.Agents[2], c.Agents[3]
-	early.Close()
-	eventually(t, "the log lists one absent host", func() bool { return slices.Equal(old.AbsentHosts(), []coflow.Host{early.Host()}) })
-
-	resume := old.StallPlanner()
-	eventually(t, "the leader knows that it lags", func() bool { lag, _ := old.JudgeCounts(); return lag })
-	sent := old.LeasesSent()
-	eventually(t, "more renewals", func() bool { return old.LeasesSent() > sent+2*coordinatortest.Hosts })
-	late.Close()
-	c.CutFromAgents(0)
-	resume()
-	must(0, c.Stop(0))(t)
-	c.Heal()
-	must(0, c.Restart(0))(t)
-
-	eventually(t, "the new leader lacks the late host", func() bool {
-		gaps, heard := c.Members[0].InheritedGaps()
-		return heard && gaps.Lagged && slices.Equal(gaps.Hosts, []coflow.Host{late.Host()})
+// awaitSilence returns once the leader lacks only some hosts.
+func awaitSilence(t *testing.T, c *cluster, hosts ...coflow.Host) {
+	t.Helper()
+	eventually(t, fmt.Sprint("a leader that lacks only the hosts ", hosts), func() bool {
+		gaps, heard := c.Members[c.Leader(t)].InheritedGaps()
+		return heard && slices.Equal(gaps.Hosts, hosts)
 	})
-	job := connect(t, c, "ads")
-	must(job.Register(patient(t), client.Registration{}))(t)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if shown, err := job.Get(ctx, cf.ID); err == nil {
-		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
+}
+
+// expectWithheld makes every call that shows a count. The last one cancels the coflow.
+func expectWithheld(t *testing.T, job *client.Client, cf client.Coflow, silent string) {
+	t.Helper()
+	ctx := patient(t)
+	all := must(job.List(ctx, client.Filter{}))(t)
+	usage := must(job.Insight().GetUsage(ctx, new(apiv1.GetUsageRequest)))(t)
+	if len(usage.Rows) != 1 || usage.Rows[0].Bytes != client.Withheld || !strings.Contains(usage.InDoubt, silent) {
+		t.Errorf("usage is %v", usage)
+	}
+	explained := must(job.Insight().Explain(ctx, &apiv1.ExplainRequest{Id: uint64(cf.ID)}))(t)
+	if explained.Coflow.ServiceBytes != client.Withheld || explained.DeliveredBytes != client.Withheld {
+		t.Errorf("its explanation is %v", explained)
+	}
+	afterItsEnd := func() client.Coflow { shown, _ := job.Wait(ctx, cf.ID); return shown }
+	for i, shown := range []client.Coflow{
+		all[slices.IndexFunc(all, func(listed client.Coflow) bool { return listed.ID == cf.ID })],
+		must(job.Get(ctx, cf.ID))(t),
+		must(job.Register(ctx, client.Registration{Name: cf.Name}))(t),
+		must(job.Seal(ctx, cf.ID, client.FirstFlows(1)))(t),
+		must(job.Cancel(ctx, cf.ID, ""))(t),
+		afterItsEnd(),
+	} {
+		if !isWithheld(t, shown) || !strings.Contains(shown.ServiceInDoubt, silent) || shown.ID != cf.ID {
+			t.Errorf("call %d shows %+v", i, shown)
+		}
 	}
 }
 
-// C132. The site restarts, and one host stays down. No later leader shows the older coflow either, but they show the newer ones.
-func TestOnlyTheCountsThatASilentHostMayHaveAreWaitedForInLaterTerms(t *testing.T) {
+// U8, C132, OJ3 and OJ4. The planner stalls, so only the members can know that the log's counts are old.
+func TestANewLeaderWithholdsCountsForAHostThatLeftWhileThePlannerStalled(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	c := coordinatortest.New(t, 1)
-	must(0, c.StartAgents())(t)
-	older := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
-	silent := c.Agents[0].Host()
-	must(0, c.Stop(0))(t)
-	for _, a := range c.Agents {
-		a.Close()
-	}
-	restart := func(word wire.Report) {
-		must(0, c.Restart(0))(t)
-		member := c.Members[c.Leader(t)]
-		word.Lease.Epoch, word.Incarnation, word.Seq, word.Full = member.Setup().Epoch, 1, 1, true
-		member.Inspect(func(p *plan.Planner, now coflow.Time) {
-			for _, a := range c.Agents[1:] {
-				word.Host = a.Host()
-				p.Hear(now, &word)
-			}
-		})
-	}
-	restart(wire.Report{})
-	newer := must(connect(t, c, "ads").Register(patient(t), client.Registration{}))(t)
-	eventually(t, "the leader vouches for its own counts", func() bool { _, current := c.Members[0].JudgeCounts(); return current })
-	eventually(t, "the log names the silent host", func() bool { return slices.Equal(c.Members[0].Predecessor().Owed.By, []coflow.Host{silent}) })
-	term := c.Members[0].Predecessor().Term
-	must(0, c.Stop(0))(t)
-	restart(wire.Report{CountsTerm: term})
-
+	c := coordinatortest.New(t, 3)
+	startAgents(t, c)
 	job := connect(t, c, "ads")
-	must(job.Get(patient(t), newer.ID))(t)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if shown, err := job.Get(ctx, older.ID); err == nil {
-		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
+	cf := must(job.Register(patient(t), client.Registration{Name: "older"}))(t)
+	first := c.Leader(t)
+	old, late := c.Members[first], c.Agents[3]
+	eventually(t, "the leader vouches", old.VouchesForCounts)
+
+	resume := old.StallPlanner()
+	eventually(t, "the leader knows that it lags", func() bool { return !old.VouchesForCounts() })
+	must(0, old.Confirm(patient(t)))(t)
+	late.Close()
+	c.Cut(first)
+	resume()
+	must(0, c.Stop(first))(t)
+
+	awaitSilence(t, c, late.Host())
+	if newer := must(job.Register(patient(t), client.Registration{}))(t); isWithheld(t, newer) {
+		t.Error("the count of a coflow of this term is withheld")
 	}
-	c.Members[0].Inspect(func(p *plan.Planner, now coflow.Time) {
-		p.Hear(now, &wire.Report{Host: silent, Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: older.ID, Bytes: 1000}}})
-	})
-	if shown := must(job.Get(patient(t), older.ID))(t); shown.Service != 1000 {
+	expectWithheld(t, job, cf, late.Name())
+	c.Members[c.Leader(t)].TakeReport(&wire.Report{Host: late.Host(), Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
+	if shown := awaitCount(t, func() (client.Coflow, error) { return job.Get(patient(t), cf.ID) }); shown.Service != 1000 {
 		t.Errorf("it shows %d bytes of 1000", shown.Service)
 	}
 }
 
-// C132. The planner stalls, so the log goes on listing the host as absent.
-func TestALeaderWarnsOfAReturnThatTheLogHasMissed(t *testing.T) {
+// failOverFromACurrentLeader stops the leader at a moment when it vouches. A crowded machine may cost it that in between, so
+// the result says whether it did to the end.
+func failOverFromACurrentLeader(t *testing.T, c *cluster) (vouched bool) {
+	first := c.Leader(t)
+	old := c.Members[first]
+	eventually(t, "the leader vouches", func() bool { return old.VouchesForCounts() || !old.Stats().Leading })
+	_ = old.Confirm(patient(t))
+	must(0, c.Stop(first))(t)
+	vouched = c.Members[c.Leader(t)].TrustsItsPredecessor()
+	must(0, c.Restart(first))(t)
+	eventually(t, "its return", func() bool { return c.Members[first].Stats().Replica.Leader != "" })
+	return vouched
+}
+
+// C132. The site restarts, and one host stays down. No later leader shows the older coflow's count either, but they show the newer ones.
+func TestOnlyTheCountsThatASilentHostMayHaveAreWithheldInLaterTerms(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	startAgents(t, c)
+	job := connect(t, c, "ads")
+	older := must(job.Register(patient(t), client.Registration{}))(t)
+	silent := c.Agents[0]
+	for i := range c.Members {
+		must(0, c.Stop(i))(t)
+	}
+	silent.Close()
+	for i := range c.Members {
+		must(0, c.Restart(i))(t)
+	}
+	var newer client.Coflow
+	eventually(t, "a failover from a leader that vouched", func() bool {
+		newer = must(job.Register(patient(t), client.Registration{}))(t)
+		return failOverFromACurrentLeader(t, c)
+	})
+	awaitSilence(t, c, silent.Host())
+	awaitCount(t, func() (client.Coflow, error) { return job.Get(patient(t), newer.ID) })
+	if shown := must(job.Get(patient(t), older.ID))(t); !isWithheld(t, shown) {
+		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
+	}
+	c.Members[c.Leader(t)].TakeReport(&wire.Report{Host: silent.Host(), Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: older.ID, Bytes: 1000}}})
+	if shown := awaitCount(t, func() (client.Coflow, error) { return job.Get(patient(t), older.ID) }); shown.Service != 1000 {
+		t.Errorf("it shows %d bytes of 1000", shown.Service)
+	}
+}
+
+// C132. The planner stalls while no host is in contact, and one then returns.
+func TestALeaderWhosePlannerStallsVouchesForNoHostsReturn(t *testing.T) {
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	old := c.Members[c.Leader(t)]
-	eventually(t, "the log lists all hosts as absent", func() bool { return len(old.AbsentHosts()) == coordinatortest.Hosts })
+	eventually(t, "the leader vouches", old.VouchesForCounts)
 	defer old.StallPlanner()()
-	if old.HostReturned() {
-		t.Error("no host has returned")
-	}
 	old.TakeReport(&wire.Report{Incarnation: 1, Seq: 1, Full: true})
-	if !old.HostReturned() {
-		t.Error("leases would not say that a host has returned")
+	time.Sleep(time.Second) // That is what a failover may lose.
+	if old.VouchesForCounts() {
+		t.Error("it vouches for a log that lacks the host's report")
 	}
 }

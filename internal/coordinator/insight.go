@@ -69,11 +69,6 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 		if !clock.Pause(ctx, max(watchFor, e.CountedWithin+wire.Heartbeat/2)) {
 			return nil, ctx.Err()
 		}
-		if t.mayLag()(e.Coflow) {
-			if err := t.awaitCounts(e.Coflow, countIsNeeded); err != nil {
-				return nil, err
-			}
-		}
 		err = c.gather(&e, id)
 	}
 	if err != nil {
@@ -91,6 +86,7 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 // gather renews all the evidence that changes.
 func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 	t := c.term
+	saved := t.saved.whole.Load()
 	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
 		e.Now, e.CountedWithin = now, p.CountedWithin()
 		e.View, _ = p.Coflow(id)
@@ -105,6 +101,11 @@ func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 		e.Coflow, e.View, e.NetworkTime = asRegistered(cf), asPlanned(cf), cf.NetworkTime()
 		e.After = t.viewsOf(cf, func(coflow.Host) bool { return true })
 		return nil
+	}
+	if err == nil && t.lacks(saved, e.Coflow) {
+		one := []registry.Coflow{e.Coflow}
+		err = t.mendCounts(saved, one)
+		e.Coflow, e.View.Service = one[0], one[0].Service
 	}
 	if e.Coflow.State.Ended() {
 		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { // The planner may have yet to hear of the end.
@@ -130,7 +131,7 @@ func (c call) describe(ids []coflow.ID) (shown []*apiv1.ActiveCoflow) {
 		var view plan.CoflowView
 		if found, ok := c.term.inferrer.get(c.by, id); ok {
 			cf, view = asRegistered(found), asPlanned(found)
-		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 && !c.term.mayLag()(found[0]) {
+		} else if found := c.term.coflowsByID(c.by, []coflow.ID{id}); len(found) > 0 && !c.term.lacks(c.term.saved.whole.Load(), found[0]) {
 			cf = found[0]
 			c.term.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { view, _ = p.Coflow(id) })
 		}

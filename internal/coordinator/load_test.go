@@ -87,6 +87,7 @@ func TestAnOverloadBySeveralWideTenantsEndsAndSlowsNoOtherTenant(t *testing.T) {
 		cluster.Hosts[h] = coflow.Mbps
 	}
 	p.Configure(0, cluster)
+	p.Started(plan.Start{Incarnation: 1, Number: 1})
 	var (
 		load    plannerLoad
 		rates   quota.Buckets

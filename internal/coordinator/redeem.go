@@ -61,7 +61,10 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 			c.readOrWrite(done, look)
 		}
 	}
-	c.term.askOfLateTicket(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, tenant, claims.Arrival, request.AcceptDoubtfulService)
+	if !isOfTerm {
+		c.term.doubt(reg.ID)
+	}
+	c.term.lateTickets.add(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, c.term.askOfLateTickets)
 }
 
 // redeemedByHome is like registered, but signs no ticket if the home's own says as much.
@@ -160,6 +163,9 @@ func (t *term) adoptTickets() {
 	var adoptions []registry.Redeem
 	t.withPlanner(func(p *plan.Planner, _ coflow.Time) {
 		for _, id := range p.Orphans() {
+			if id <= t.reserve.Above { // Its quota is from before the term.
+				t.doubt(id)
+			}
 			adoptions = append(adoptions, registry.Redeem{ID: id, Arrival: arrivalNow(), Service: p.EarlyService(id)})
 		}
 	})

@@ -100,7 +100,8 @@ func TestTheNextLeaderHonoursAProvisionalTicket(t *testing.T) {
 	if kept := must(redeem(t, job, request))(t); client.ID(kept.Id) != provisional.ID || kept.State != apiv1.State_STATE_ACTIVE {
 		t.Fatalf("it was kept as %v", kept)
 	}
-	if ended := must(job.SealAndWait(ctx, provisional.ID, client.FirstFlows(1)))(t); ended.Service != 5 {
+	sealAndWait := func() (client.Coflow, error) { return job.SealAndWait(ctx, provisional.ID, client.FirstFlows(1)) }
+	if ended := awaitCount(t, sealAndWait); ended.Service != 5 {
 		t.Errorf("it ended as %+v", ended)
 	}
 }
@@ -116,8 +117,11 @@ func TestATicketThatIsRedeemedLateHasItsCountAtOnce(t *testing.T) {
 	time.Sleep(time.Second) // A failover may roll back so much.
 	c.Cut(settled(t, c))
 	request := &apiv1.RegisterRequest{Name: "late", ProvisionalTicket: provisional.Ticket}
-	if kept := must(redeem(t, job, request))(t); kept.ServiceBytes != 5 {
-		t.Errorf("its first answer is %v", kept)
+	if kept := awaitCount(t, func() (client.Coflow, error) {
+		kept, err := redeem(t, job, request)
+		return client.Coflow{Service: kept.GetServiceBytes(), ServiceInDoubt: kept.GetServiceInDoubt(), ServiceIsLowerBound: kept.GetServiceIsLowerBound()}, err
+	}); kept.Service != 5 {
+		t.Errorf("its first count is %d", kept.Service)
 	}
 }
 
@@ -131,7 +135,8 @@ func TestAClientCarriesAProvisionalCoflowThroughAFailover(t *testing.T) {
 	c.Cut(settled(t, c))
 	cf := must(path.from.Register(ctx, client.Registration{Provisional: true}))(t)
 	must(0, path.carry(ctx, cf.Ticket, 0, []byte("early")))(t)
-	if ended := must(path.from.SealAndWait(ctx, cf.ID, client.FirstFlows(1)))(t); !cf.Provisional || ended.Service != 5 {
+	sealAndWait := func() (client.Coflow, error) { return path.from.SealAndWait(ctx, cf.ID, client.FirstFlows(1)) }
+	if ended := awaitCount(t, sealAndWait); !cf.Provisional || ended.Service != 5 {
 		t.Errorf("it began as %+v, and ended as %+v", cf, ended)
 	}
 }

@@ -51,31 +51,12 @@ func (r *renewals) takeDue(life time.Duration, deafAt coflow.Time) (due []plan.R
 	return due
 }
 
-// witnessesPerPart makes 64 hosts that hear at once when the log's counts begin or cease to lag. One is enough for the next leader.
-const witnessesPerPart = 4
-
-func (r *renewals) appendWitnesses(due []plan.Renewal, life time.Duration) []plan.Renewal {
-	for i := range r {
-		r[i].Lock()
-		due = r[i].AppendRepeats(due, clock.Now(), life, witnessesPerPart)
-		r[i].Unlock()
-	}
-	return due
-}
-
 // renewLeases stands in for a planner that is behind, until the term ends. It must take neither the planner's lock nor
 // the registry's.
 func (t *term) renewLeases(epoch uint64) {
 	lease := wire.Lease{Fence: wire.Fence{Epoch: epoch, Term: t.number}}
 	for clock.Pause(t.ctx, plan.RenewalPeriod) {
-		life := t.Setup().Settings.Lease
-		due := t.renewals.takeDue(life, coflow.Time(t.backlogFullAt.Load()))
-		lag, current := t.judgeCounts(clock.Now())
-		if returned := lag && t.hostReturned(); lag != lease.CountsLag || current != lease.CountsCurrent || returned != lease.HostReturned {
-			lease.CountsLag, lease.CountsCurrent, lease.HostReturned = lag, current, returned
-			due = t.renewals.appendWitnesses(due, life)
-		}
-		for _, r := range due {
+		for _, r := range t.renewals.takeDue(t.Setup().Settings.Lease, coflow.Time(t.backlogFullAt.Load())) {
 			lease.Host, lease.Incarnation, lease.Renews = r.Host, r.Incarnation, r.From
 			t.agentServer.Send(&lease)
 		}

@@ -7,23 +7,28 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
-// This file keeps track of how current the log's counts are, for this leader's answers and for the next leader.
+// A failover may lose one second of a count, but a leader whose disk or planner stalls can lead for much longer without saving any.
+// This file follows the checkpoints into the log, and tells the other members whether the log's counts are current.
+//
+// The leader vouches for them only if the log has every byte that its hosts delivered over maxCountAge ago, and names the hosts
+// that it has yet to hear of older coflows. The answer is asked for with Raft's lock held, so it rests on atomic values alone.
 
-// maxRollback is how much of a count a failover may lose.
-const maxRollback = time.Second
+// maxCountAge is the second that a failover may lose, less the time for which a leader may outlive its last heartbeat.
+const maxCountAge = 900 * time.Millisecond
 
 // A takenCheckpoint is what the planner knew when it made one. The log has all of that once it has a round from there on.
 type takenCheckpoint struct {
 	after, number plan.CheckpointNumber
-	reportsUpTo   coflow.Time // The planner had taken the reports that had come by then,
+	at            coflow.Time // The planner had taken the log's changes up to then,
+	reportsUpTo   coflow.Time // the reports that had come by then,
 	bytesUpTo     coflow.Time // and with them the bytes that had been delivered by then.
-	inherited     *inheritedCounts
+	inherited     inheritedCounts
 	unsavedPieces atomic.Int32
+	superseded    chan struct{} // is closed once a later one's round is in the log
 }
 
 // savedCounts follows a term's checkpoints into the log.
@@ -32,24 +37,20 @@ type savedCounts struct {
 	flying, saved []*takenCheckpoint // The saved ones wait for the rest of their rounds.
 	upTo          plan.CheckpointNumber
 
-	whole atomic.Pointer[takenCheckpoint] // the last whose round is in the log, or nil
-
-	allUpTo    coflow.Time               // The log has all reports that had come by then. It belongs to listAbsent.
-	hasOwed    atomic.Bool               // The log names the hosts that this term waits for.
-	unexpected atomic.Pointer[hostWatch] // the hosts that the log takes to be out of contact
+	newest atomic.Pointer[takenCheckpoint]
+	whole  atomic.Pointer[takenCheckpoint] // the last whose round is in the log
+	owed   atomic.Pointer[plan.Owed]       // what the log says, or nil if that may leave out hosts which this term waits for
 }
 
-// A hostWatch notes whether any of some hosts has reported. It needs no planner, which may be stalled.
-type hostWatch struct {
-	hosts []coflow.Host // in order
-	heard atomic.Bool
-}
-
-func (w *hostWatch) hear(reports []*wire.Report) {
-	for _, r := range reports {
-		if _, watched := slices.BinarySearch(w.hosts, r.Host); watched {
-			w.heard.Store(true)
-		}
+// beginCounts starts from a checkpoint that knows nothing.
+func (t *term) beginCounts(last plan.Predecessor) {
+	none := &takenCheckpoint{superseded: make(chan struct{})}
+	t.saved.newest.Store(none)
+	t.saved.whole.Store(none)
+	t.owedUpTo, t.predecessorVouched = t.lastInherited, last.Vouched
+	if last.Vouched {
+		t.owedUpTo = last.Owed.UpTo
+		t.saved.owed.Store(&last.Owed)
 	}
 }
 
@@ -60,54 +61,21 @@ func (s *savedCounts) advance() {
 		s.saved, s.flying = append(s.saved, s.flying[0]), s.flying[1:]
 	}
 	for len(s.saved) > 0 && s.saved[0].after+plan.Round <= s.upTo {
-		s.whole.Store(s.saved[0])
+		close(s.whole.Swap(s.saved[0]).superseded)
 		s.saved = s.saved[1:]
 	}
 }
 
-// noteSaves wakes the calls that wait for what the log has gained.
-func (t *term) noteSaves() {
-	t.saved.advance()
-	if whole, before := t.saved.whole.Load(), t.inherited.Load(); whole != nil && whole.inherited != before {
-		t.inherited.Store(whole.inherited)
-		close(before.replaced)
-	}
-}
-
-// judgeCounts returns a lease's CountsLag and CountsCurrent. It takes no lock.
-func (t *term) judgeCounts(now coflow.Time) (lag, current bool) {
-	whole := t.saved.whole.Load()
-	switch {
-	case whole == nil:
-		return now-t.ready > maxRollback, false
-	case now-max(whole.bytesUpTo, t.ready) > maxRollback || t.wasDeaf(whole.reportsUpTo):
-		return true, false
-	case len(whole.inherited.Hosts) > 0 && !t.saved.hasOwed.Load():
-		return whole.inherited.Lagged, false
-	}
-	return false, true
-}
-
-// hostReturned returns a lease's HostReturned, if its counts lag. It takes no lock.
-func (t *term) hostReturned() bool {
-	return t.saved.unexpected.Load().heard.Load() || t.inherited.Load().Returned && !t.saved.hasOwed.Load()
-}
-
-// wordOnCounts tells the other members what leases tell the hosts. It takes no lock.
-func (c *Coordinator) wordOnCounts(term uint64) uint8 {
+// vouchesForCounts is asked for each message to another member.
+func (c *Coordinator) vouchesForCounts(term uint64) bool {
 	t := c.leading()
 	if t == nil || t.number != term {
-		return 0
+		return false
 	}
-	switch lag, current := t.judgeCounts(clock.Now()); {
-	case lag && t.hostReturned():
-		return uint8(plan.CountsLagAndHostReturned)
-	case lag:
-		return uint8(plan.CountsLag)
-	case current:
-		return uint8(plan.CountsCurrent)
-	}
-	return 0
+	whole, logged := t.saved.whole.Load(), t.saved.owed.Load()
+	owed := t.owed(whole)
+	namesUnheard := len(owed.By) == 0 || logged != nil && logged.UpTo >= owed.UpTo
+	return namesUnheard && whole.inherited.lackOnlySilentHosts() && clock.Now()-whole.bytesUpTo <= maxCountAge && !t.wasDeaf(whole.reportsUpTo)
 }
 
 // wasDeaf reports whether reports may have been left in their sockets at some time, or since.
@@ -116,37 +84,27 @@ func (t *term) wasDeaf(at coflow.Time) bool {
 	return deafAt != 0 && at < deafAt+failoverBacklog
 }
 
-// listAbsent keeps the log's lists of absent and owing hosts up to date.
-func (t *term) listAbsent() {
-	setup := t.Setup()
-	var listed plan.Predecessor
-	t.state.read(func(r *registry.Registry) { listed = r.Predecessor() })
-	var savedUpTo coflow.Time
-	next := registry.Absent{Epoch: setup.Epoch, Hosts: listed.Absent, Owed: listed.Owed}
-	if whole := t.saved.whole.Load(); whole != nil && whole.inherited.heardLiving && len(whole.inherited.Tenants) == 0 && !t.wasDeaf(whole.reportsUpTo) {
-		savedUpTo, next.Owed = whole.reportsUpTo, whole.inherited.owed(t.lastInherited)
+// owed returns what the next leader must go on waiting for, if the log has a checkpoint's round.
+func (t *term) owed(k *takenCheckpoint) plan.Owed {
+	if len(k.inherited.Hosts) == 0 {
+		return plan.Owed{}
 	}
-	if len(next.Owed.By) > 0 {
-		t.state.read(func(r *registry.Registry) { next.Owed.UpTo = max(next.Owed.UpTo, t.doubted.lastActive(r)) })
+	return plan.Owed{By: k.inherited.Hosts, UpTo: max(t.owedUpTo, t.doubted.newest())}
+}
+
+// logOwedCounts keeps the log's list of unheard hosts up to date. Within a term that list only shrinks.
+func (t *term) logOwedCounts() {
+	whole := t.saved.whole.Load()
+	if !whole.inherited.lackOnlySilentHosts() {
+		return
 	}
-	t.saved.allUpTo = max(t.saved.allUpTo, savedUpTo)
-	t.inspectPlanner(func(p *plan.Planner, now coflow.Time) {
-		next.Hosts = p.Absent(now, savedUpTo, listed.Absent)
-		watch := &hostWatch{hosts: union(p.Unexpected(listed.Absent), next.Hosts)} // The log may end up with either list.
-		watch.heard.Store(p.HasUnsavedFrom(t.saved.allUpTo, watch.hosts))
-		t.saved.unexpected.Store(watch)
-	})
-	if !listed.ListedAbsent || !slices.Equal(next.Hosts, listed.Absent) || !slices.Equal(next.Owed.By, listed.Owed.By) || next.Owed.UpTo != listed.Owed.UpTo {
-		if _, err := t.propose(t.ctx, next); err != nil {
+	var logged plan.Owed
+	t.state.read(func(r *registry.Registry) { logged = r.Predecessor().Owed })
+	owed := t.owed(whole)
+	if !slices.Equal(owed.By, logged.By) || owed.UpTo != logged.UpTo {
+		if _, err := t.propose(t.ctx, registry.Absent{Epoch: t.Setup().Epoch, Owed: owed}); err != nil {
 			return // The next call tries again.
 		}
 	}
-	if savedUpTo != 0 {
-		t.saved.hasOwed.Store(true)
-	}
-}
-
-// union returns the hosts of two lists, in order.
-func union(a, b []coflow.Host) []coflow.Host {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	t.saved.owed.Store(&owed)
 }

@@ -38,6 +38,8 @@ func TestACoflowThatIsRegisteredAsSoonAsItsAgentsAreReadyCompletes(t *testing.T)
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	job, ctx := connect(t, c, "ads"), patient(t)
+	startAgents(t, c) // A host's very first agent gets no lease until its start is committed.
+	must(0, c.StopAgents())(t)
 	heal := restartUnableToCommit(t, c)
 	startAgents(t, c)
 	heal()

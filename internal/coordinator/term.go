@@ -67,11 +67,12 @@ type term struct {
 	backlogFullAt atomic.Int64 // when reports were last left in their sockets
 	renewals      renewals
 
-	lastInherited coflow.Arrival // the order of the newest coflow at the term's start
-	doubted       doubtedTickets
-	firstArrival  coflow.Arrival // Provisional tickets from then on are of this term.
-	inherited     atomic.Pointer[inheritedCounts]
-	saved         savedCounts
+	lastInherited      coflow.Arrival // the order of the newest coflow at the term's start
+	doubted            doubtedTickets
+	owedUpTo           coflow.Arrival // that of the newest coflow of which unheard hosts may know more
+	predecessorVouched bool           // for the log's counts
+	firstArrival       coflow.Arrival // Provisional tickets from then on are of this term.
+	saved              savedCounts
 
 	ticketOffset atomic.Int64 // See ticketLag.
 	lateSaves    atomic.Int64 // how many checkpoints have waited for the log for over plan.LateSave
@@ -135,20 +136,15 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}
 	})
 	t.firstArrival = arrivalNow()
-	t.inherited.Store(&inheritedCounts{owedUpTo: config.Predecessor.Owed.UpTo, replaced: make(chan struct{})})
-	t.saved.unexpected.Store(&hostWatch{hosts: config.Predecessor.Absent})
+	config.Predecessor.Vouched = c.replica.VouchedFor(number) >= max(config.Predecessor.Term, 1)
+	t.beginCounts(config.Predecessor)
 	t.planner = plan.New(clock.Now(), config)
-	last := c.replica.LastWord()
-	t.planner.HearLastLeader(last.Term, plan.Word(last.Word), time.Since(last.At))
 	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
 	c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
-	if !config.Predecessor.ListedAbsent {
-		t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), registry.Absent{Epoch: epoch}), First: true, Done: func(any, error) {}})
-	}
 	t.setTicketClock()
 	t.ready = clock.Now()
 	t.intake.noteSaved(t.ready)
@@ -200,6 +196,7 @@ func (t *term) Started(s plan.Start) {
 
 func (t *term) Admit(a plan.Admission) {
 	t.inbox.change(plan.Change{Kind: plan.Admit, Coflow: a.Ticket.Coflow, Admission: &a})
+	t.doubted.noteAdmission(a.Ticket)
 	t.noteChange(a.Ticket.Coflow)
 }
 
@@ -334,7 +331,6 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 		return
 	}
 	t.renewals.hear(clock.Now(), reports)
-	t.saved.unexpected.Load().hear(reports)
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
 	t.monitoring.spent.record(reports)
@@ -410,10 +406,7 @@ func (t *term) leaseSender(now coflow.Time) func(*wire.Lease) {
 	}
 	wall := wallTime()
 	wallClock, ticketLag := max(int64(wall/time.Second), 0), int64(t.ticketLag(wall)/time.Second)
-	countsLag, countsCurrent := t.judgeCounts(now)
-	hostReturned := countsLag && t.hostReturned()
 	return func(l *wire.Lease) {
-		l.CountsLag, l.CountsCurrent, l.HostReturned = countsLag, countsCurrent, hostReturned
 		t.usage.confirm(l)
 		l.WallClock, l.TicketLag = wallClock, ticketLag
 		l.KeepMarks = l.KeepMarks || t.savesAreLate()
@@ -434,7 +427,7 @@ func (t *term) housekeeping() {
 		if expire, due := t.state.expiry(wallTime(), clock.Now(), clock.Now()-t.began); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
-		t.listAbsent()
+		t.logOwedCounts()
 		t.adoptTickets()
 		t.passOnKeepAlives()
 		t.fenceQuotas(quotaAges)

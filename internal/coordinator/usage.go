@@ -145,11 +145,18 @@ func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageReq
 			days[i] = registry.Day(max(day.Unix(), 0) / secondsPerDay)
 		}
 	}
+	inDoubt, err := call.term.withheldCoflows(call.by)
+	if err != nil {
+		return nil, err
+	}
 	var rows []registry.Usage
 	var next registry.Day
 	answer := new(apiv1.GetUsageResponse)
 	call.term.state.read(func(r *registry.Registry) {
 		rows, next = r.Usage(call.by, days[0], days[1], usageRowsPerPage)
+		if today := registry.DayOf(wallTime()); len(inDoubt) > 0 && days[0] <= today && today <= days[1] && (next == 0 || today < next) {
+			rows, answer.InDoubt = r.WithholdRows(rows, today, inDoubt), s.whyInDoubt()
+		}
 		answer.Withheld = r.WithholdsUsage(call.by, days[0], days[1])
 	})
 	registry.SortUsage(rows)

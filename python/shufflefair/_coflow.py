@@ -138,7 +138,9 @@ class Coflow:
         self._name = name
         self._id = id
         self.delivered_bytes: int | None = None
-        """What the coflow is known to have carried, once the block has succeeded."""
+        """What the coflow is known to have carried, once the block has succeeded. It stays None if the count is withheld."""
+        self.delivered_in_doubt = ""
+        """Why the count is withheld: a new leader has yet to hear hosts that may know more of it."""
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
@@ -328,7 +330,8 @@ class Coflow:
                 raise TimeoutError(f"gave up waiting: coflow {self._name} is sealed, and its end is not known yet") from error
             self.state, self.reason = found["state"], found["reason"]
             if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
-                self.delivered_bytes, self.delivered_is_lower_bound = found["service_bytes"], found["service_is_lower_bound"]
+                self.delivered_is_lower_bound, self.delivered_in_doubt = found["service_is_lower_bound"], found.get("service_in_doubt", "")
+                self.delivered_bytes = None if self.delivered_in_doubt else found["service_bytes"]
                 return
             if found["state"] != "active":
                 raise Error(found["state"], f"coflow {self._name} did not complete: {found['reason']}")

@@ -168,7 +168,7 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 		r.Hosts = append(r.Hosts, s.node.Self.Name)
 	}
 	by := credentialOf(ctx)
-	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller, AcceptDoubtfulService: true}
+	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
 	if r.Received && s.home.Unsaved(by, "", r.ID) != nil { // The next coflow may need its slot before this call has timed out.
 		s.home.PursueSeal(by.Token, request)
 	}
@@ -225,7 +225,7 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 		return nil, err
 	}
 	if r.keepAlive {
-		request := &apiv1.WaitRequest{Id: uint64(r.ID), KeepAlive: true, Timeout: durationpb.New(time.Millisecond), AcceptDoubtfulService: true}
+		request := &apiv1.WaitRequest{Id: uint64(r.ID), KeepAlive: true, Timeout: durationpb.New(time.Millisecond)}
 		if err := caller.Call(ctx, apiv1.CoflowServiceWaitProcedure, request, new(apiv1.WaitResponse)); err != nil {
 			return nil, err
 		}
@@ -240,8 +240,6 @@ func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiti
 		cf, err := call(ctx, r.ID)
 		answers <- answer{cf, err}
 	}
-	caller = caller.WithDoubtfulCounts()
-	defer caller.Close()
 	go ask(caller.Wait) // It goes on beside the look-up, since the leader takes longer to give up on an unredeemed ticket.
 	defer time.AfterFunc(time.Until(lookAt), func() { ask(caller.Get) }).Stop()
 	first := <-answers
@@ -272,9 +270,7 @@ func (s *Server) cancelCoflow(ctx context.Context, caller *client.Client, r canc
 		return nil, err
 	}
 	if r.ID == 0 && r.Name != "" {
-		finder := caller.WithDoubtfulCounts()
-		defer finder.Close()
-		found, err := finder.Find(ctx, "", r.Name)
+		found, err := caller.Find(ctx, "", r.Name)
 		if err != nil {
 			return nil, err
 		}

@@ -311,7 +311,7 @@ func (r *Replica) serve(conn net.Conn) {
 		}
 		r.received.Add(1)
 		r.step(func(node *consensus.Node, now time.Duration) {
-			r.noteWord(&m)
+			r.vouchings.receive(&m)
 			node.Receive(now, m)
 		})
 	}

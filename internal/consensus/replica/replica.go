@@ -86,8 +86,8 @@ type Config struct {
 	// ends with the term, and the next call waits for it to return. Propose and Confirm fail between terms.
 	Lead func(ctx context.Context, term uint64)
 
-	// Word, if set, is asked for each heartbeat of a term, and must not block. See LastWord.
-	Word func(term uint64) uint8
+	// Vouches, if set, is asked for each heartbeat and append of a term, and must not block. See VouchedFor.
+	Vouches func(term uint64) bool
 
 	// WrittenIn returns the protocol of an entry's or a snapshot's data, which is not empty. If it is set, a data directory
 	// is refused unless this build speaks the newest protocol in it.
@@ -126,13 +126,13 @@ type Replica struct {
 	leading chan struct{} // holds a token while Lead runs
 
 	// stepping guards the node and the fields below it. It is never held while waiting. See step.
-	stepping sync.Mutex
-	node     *consensus.Node
-	tickAt   time.Duration
-	disowned bool // saveDisowned has been called
-	links    map[route]*link
-	lastWord LastWord
-	current  *leadership // nil unless the node leads
+	stepping  sync.Mutex
+	node      *consensus.Node
+	tickAt    time.Duration
+	disowned  bool // saveDisowned has been called
+	links     map[route]*link
+	vouchings vouchings
+	current   *leadership // nil unless the node leads
 
 	// mu guards what callers read often, so that they need not wait for a step. It is taken after stepping.
 	mu      sync.Mutex

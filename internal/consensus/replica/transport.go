@@ -40,7 +40,7 @@ func (r *Replica) send(m *consensus.Message) {
 		return
 	}
 	r.sent.Add(1)
-	r.addWord(m)
+	r.vouchings.send(m, r.cfg.Vouches)
 	way := route{m.To, m.Bulky()}
 	l := r.links[way]
 	if l == nil {

@@ -220,8 +220,8 @@ func (w logWriter) Write(line []byte) (int, error) {
 	return w.log.Write(line)
 }
 
-// Close stops everything and removes the files.
-func (c *Cluster) Close() (err error) {
+// StopAgents stops every agent, and heals the network.
+func (c *Cluster) StopAgents() (err error) {
 	for _, stop := range c.stopHomes {
 		stop()
 	}
@@ -229,6 +229,13 @@ func (c *Cluster) Close() (err error) {
 	for _, a := range c.Agents {
 		err = errors.Join(err, a.Close())
 	}
+	c.Agents, c.Homes, c.stopHomes = nil, nil, nil
+	return err
+}
+
+// Close stops everything and removes the files.
+func (c *Cluster) Close() error {
+	err := c.StopAgents()
 	for i := range c.Members {
 		err = errors.Join(err, c.Stop(i))
 	}

@@ -24,11 +24,15 @@ func (e *Evidence) queued() string {
 		"Cancel those that are no longer needed, or ask an administrator for a higher limit.", why, count(e.Tenant.Queued, "queued coflow"))
 }
 
+const withheldCount = "bytes whose count is withheld"
+
 func (e *Evidence) ended() string {
 	c := e.Coflow
 	took := (c.EndedAt - c.RegisteredAt).Round(time.Millisecond)
 	delivered := c.Service.Rounded()
-	if c.LowerBound {
+	if c.Service == coflow.Withheld {
+		delivered = withheldCount
+	} else if c.LowerBound {
 		delivered = "at least " + delivered
 	}
 	if c.ID.Inferred() {
@@ -146,7 +150,11 @@ func (q *analysis) floor(p *port) string {
 
 func (q *analysis) findings(answer *apiv1.ExplainResponse, p *port) (all []*apiv1.Finding) {
 	add := func(topic, text string) { all = append(all, &apiv1.Finding{Topic: topic, Text: text}) }
-	add("progress", fmt.Sprintf("It has delivered %s, and now moves at %s.", q.View.Service.Rounded(), speed(q.rate)))
+	delivered := q.View.Service.Rounded()
+	if q.View.Service == coflow.Withheld {
+		delivered = withheldCount
+	}
+	add("progress", fmt.Sprintf("It has delivered %s, and now moves at %s.", delivered, speed(q.rate)))
 	add("queue", q.queue())
 	if q.Coflow.ID.Inferred() {
 		add("inferred", whatIsInferred)

@@ -6,10 +6,10 @@ import (
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// Absent replaces the list of hosts that the next leader need not wait for. See plan.Planner.Absent.
+// Absent replaces the list of hosts that the next leader must go on waiting for.
 type Absent struct {
-	Epoch uint64 // The list means nothing in another, as after a restore.
-	Hosts []coflow.Host
+	Epoch uint64        // The list means nothing in another, as after a restore.
+	Hosts []coflow.Host // Only stored entries have these, and nothing reads them.
 	Owed  plan.Owed
 }
 
@@ -22,7 +22,7 @@ func (a Absent) apply(r *Registry, _ coflow.Time) (Coflow, error) {
 func (r *Registry) Predecessor() plan.Predecessor {
 	last := plan.Predecessor{Term: r.reservingTerm}
 	if r.absent.Epoch != 0 && r.absent.Epoch == r.setup.Epoch {
-		last.ListedAbsent, last.Absent, last.Owed = true, r.absent.Hosts, r.absent.Owed
+		last.Owed = r.absent.Owed
 	}
 	return last
 }

@@ -35,7 +35,7 @@ type Coflow struct {
 	Inherited  coflow.Bytes // busiest-port service taken over from an earlier coflow
 	Service    coflow.Bytes // the delivered bytes, as of the last checkpoint or the ending. It never falls.
 	Busiest    coflow.Bytes // the most through one port, once ended
-	LowerBound bool         // The coflow has ended, and Service is not known to be exact. An answer also marks an active one's doubtful count so.
+	LowerBound bool         // The coflow has ended, and Service is not known to be exact.
 	Sealed     bool
 	Tunnels    bool   // The seal includes the coflow's tunnels, which Flows does not count.
 	Flows      uint64 // how many the seal names

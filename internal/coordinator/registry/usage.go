@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -208,6 +209,37 @@ func (r *Registry) WithholdsUsage(by Caller, first, last Day) bool {
 	return false
 }
 
+// Rising yields the caller's coflows whose counts may still rise.
+func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
+	return func(yield func(Coflow) bool) {
+		for _, c := range r.live {
+			if c.State == coflow.Active && by.Owns(c.Tenant) && !yield(c.Coflow) {
+				return
+			}
+		}
+	}
+}
+
+// WithholdRows sets to coflow.Withheld the rows of today that some coflows' further bytes would enter, and adds those that are missing.
+// Bytes enter the row of the day on which they are counted, so no earlier row can lack any.
+func (r *Registry) WithholdRows(rows []Usage, today Day, coflows []Coflow) []Usage {
+	withheld := map[Usage]bool{}
+	for _, c := range coflows {
+		owner, _ := r.setup.Tenant(c.Tenant)
+		withheld[Usage{today, owner.Name, r.ledger.rowName(today, owner.Name, applicationOf(c.Name)), coflow.Withheld}] = true
+	}
+	rows = slices.DeleteFunc(rows, func(u Usage) bool { return withheld[Usage{u.Day, u.Tenant, u.Application, coflow.Withheld}] })
+	return slices.AppendSeq(rows, maps.Keys(withheld))
+}
+
+// rowName returns the name under which an application's bytes enter a day.
+func (l *ledger) rowName(day Day, tenant, application string) string {
+	if applications := l.days[day][tenant]; applications[application] == nil && len(applications) >= MaxApplications {
+		return OtherApplications
+	}
+	return application
+}
+
 // charge returns the row that has taken the bytes, if there are any.
 func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application string, n coflow.Bytes) *ledgerRow {
 	if n <= 0 {
@@ -215,15 +247,11 @@ func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application str
 	}
 	owner, _ := r.setup.Tenant(tenant)
 	l, day := &r.ledger, DayOf(now)
-	applications := l.days[day][owner.Name]
-	if row := applications[application]; row != nil {
+	if row := l.days[day][owner.Name][application]; row != nil {
 		row.bytes += n
 		return row
 	}
-	if len(applications) >= MaxApplications {
-		application = OtherApplications
-	}
-	row := l.add(Usage{day, owner.Name, application, n})
+	row := l.add(Usage{day, owner.Name, l.rowName(day, owner.Name, application), n})
 	for len(l.days) > maxDays || l.rows > maxUsageRows && len(l.days) > 1 {
 		l.dropOldestDay()
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
-	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/host/pace"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -162,12 +161,12 @@ type agent struct {
 	senderAcks              []senderAck
 	changes                 []change
 	fullAt                  coflow.Time
+	leasedAt                coflow.Time
 	sharedAt                coflow.Time
 	receivers               []coflow.Tenant // those that have received something since then
 	pace                    pace.Pace
 	missing                 []coflow.Host
 	markBudget              uint32
-	witness                 counts.Witness
 	leaseEnds               coflow.Time // of the last lease that was live when it came, or 0
 	leaseLife               time.Duration
 	renewedAt               coflow.Time
@@ -316,7 +315,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 		a.sharedAt = now
 	}
 	r.Seq = r.Seq + 1
-	r.SentAt = now
+	r.SentAt, r.LeaseAge = now, now-a.leasedAt
 	r.Floor = now >= a.leaseEnds
 	r.Ports = [2]wire.PortTotals{{Granted: moved, Moved: moved}, {Granted: moved, Moved: moved}}
 	to(r)
@@ -349,7 +348,6 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 	last := a.report.Lease
 	if l.IsRenewal() {
 		a.renewedAt = max(a.renewedAt, l.Renews)
-		a.hearOfCounts(l)
 		if l.Prolongs(last) && now < a.leaseEnds {
 			a.prolongLease(now, l)
 		}
@@ -362,8 +360,8 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 		a.resync(now)
 	}
 	a.report.Lease = l.Fence
-	a.hearOfCounts(l)
 	a.pace.Hear(l)
+	a.leasedAt = now
 	a.markBudget = l.MarkBudget
 	a.missing = append(a.missing[:0], l.Missing...)
 	if l.Prompt {
@@ -382,11 +380,6 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 			a.schedules = a.schedules[:len(a.schedules)-1]
 		}
 	}
-}
-
-func (a *agent) hearOfCounts(l *wire.Lease) {
-	a.witness.Hear(l, a.report.Lease)
-	a.witness.Tell(&a.report)
 }
 
 func (a *agent) prolongLease(now coflow.Time, l *wire.Lease) {

@@ -25,6 +25,10 @@ type Report struct {
 
 	// Unread, unless it is zero, says that programs had given orders before this lease came, which the agent has yet to read.
 	Unread Fence
+	// LeaseAge is how long before SentAt the agent took Lease, or 0. It dates the report on the leader's clock.
+	LeaseAge time.Duration
+	// LacksGrowth says that the counts which have merely grown wait for the next heartbeat.
+	LacksGrowth bool
 	// MoreAcks lists the tenants of which some acknowledgements, watermarks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
 	// LastRows are of ended coflows that have moved here since their last row. They are only for people to see, and are not repeated.
@@ -34,11 +38,6 @@ type Report struct {
 	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,
 	// or has seen a host leave that may have had one.
 	HadConnections bool
-	// CountsTerm is that of the last leader that has set CountsLag or CountsCurrent, or 0. CountsLagged says which it was.
-	CountsTerm   uint64
-	CountsLagged bool
-	// HostReturned is as that leader has set it.
-	HostReturned bool
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
@@ -253,11 +252,6 @@ type Lease struct {
 	SavedAcks []coflow.FlowKey
 	// NextUsed follows the host's last UsedNumber that the log has, which is from UsedBy. It is 0 if the log cannot hold such numbers.
 	UsedBy, NextUsed uint64
-	// CountsLag says that the log's counts may be over a second old, so that the next leader must hear every host.
-	// CountsCurrent says that they are not. A leader that does not know sets neither.
-	CountsLag, CountsCurrent bool
-	// HostReturned goes with CountsLag. The leader has heard a host that the log still takes for absent.
-	HostReturned bool
 	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
 	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.

@@ -85,20 +85,9 @@ func coflowArgument(cmd *cobra.Command) func(context.Context, *client.Client, st
 		if id, err := strconv.ParseUint(given, 10, 64); err == nil {
 			return client.ID(id), nil
 		}
-		c = c.WithDoubtfulCounts()
-		defer c.Close()
 		named, err := c.Find(ctx, *tenant, given)
 		return named.ID, err
 	}
-}
-
-// forOutput lets text say that a count is unknown. A script might overlook that, so JSON waits for the count.
-func forOutput(cmd *cobra.Command, c *client.Client) (_ *client.Client, release func()) {
-	if wantsJSON(cmd) {
-		return c, func() {}
-	}
-	c = c.WithDoubtfulCounts()
-	return c, func() { c.Close() }
 }
 
 // coflowCommand is a clusterCommand about one coflow, which its argument gives by ID or by name.
@@ -113,8 +102,6 @@ func coflowCommand(cmd *cobra.Command, timeout time.Duration, show func(io.Write
 		if err != nil {
 			return err
 		}
-		c, release := forOutput(cmd, c)
-		defer release()
 		cf, err := act(ctx, c, id)
 		if cf.ID == 0 {
 			return err
@@ -255,8 +242,6 @@ An inferred one ends as unverified. Explain takes its ID, and no other command d
 				return badInput(err)
 			}
 		}
-		c, release := forOutput(cmd, c)
-		defer release()
 		found, err := c.List(ctx, filter)
 		if err != nil {
 			return err
@@ -278,6 +263,8 @@ An inferred one ends as unverified. Explain takes its ID, and no other command d
 func summary(cf client.Coflow) string {
 	text := fmt.Sprintf("Coflow %d (%s) is %v", cf.ID, cf.Name, cf.State)
 	switch {
+	case cf.State == client.Complete && cf.Service == client.Withheld:
+		text += fmt.Sprintf(" in %v, and its count is withheld: %s", lifetime(cf), cf.ServiceInDoubt)
 	case cf.State == client.Complete:
 		text += fmt.Sprintf(": %s in %v", deliveredBytes(cf), lifetime(cf))
 	case cf.State.Ended():
@@ -314,7 +301,7 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	t.row("stated hosts", cf.Width)
 	t.row("delivered", deliveredBytes(cf))
 	if cf.ServiceInDoubt != "" {
-		t.row("unknown because", cf.ServiceInDoubt)
+		t.row("withheld because", cf.ServiceInDoubt)
 	}
 	if cf.Inherited > 0 {
 		t.row("inherited", coflow.Bytes(cf.Inherited).Rounded())
@@ -328,13 +315,10 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 }
 
 func deliveredBytes(cf client.Coflow) string {
-	if cf.ServiceInDoubt != "" {
-		return "unknown"
-	}
-	if cf.ServiceIsLowerBound {
+	if cf.ServiceIsLowerBound && cf.Service != client.Withheld {
 		return "at least " + coflow.Bytes(cf.Service).Rounded()
 	}
-	return coflow.Bytes(cf.Service).Rounded()
+	return coflow.Bytes(cf.Service).RoundedCount()
 }
 
 func sealedFlows(cf client.Coflow) string {

@@ -46,10 +46,13 @@ connection is its user, cgroup or workload. Its bytes are missed while an agent 
 				return err
 			}
 			all.Rows, request.FirstDay = append(all.Rows, page.Rows...), page.NextDay
-			all.Withheld = all.Withheld || page.Withheld
+			all.Withheld, all.InDoubt = all.Withheld || page.Withheld, cmp.Or(all.InDoubt, page.InDoubt)
 		}
 		if all.Withheld {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Rows that an earlier release wrote are left out, since a removed tenant may have had this name. An administrator sees them.")
+		}
+		if all.InDoubt != "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Some of today's bytes are withheld: %s.\n", all.InDoubt)
 		}
 		if *asCSV {
 			return writeUsageCSV(cmd.OutOrStdout(), all.Rows)
@@ -63,11 +66,16 @@ connection is its user, cgroup or workload. Its bytes are missed while an agent 
 func showUsage(w io.Writer, rows []*apiv1.UsageRow) {
 	sums := map[[2]string]coflow.Bytes{}
 	for _, r := range rows {
-		sums[[2]string{r.Tenant, r.Application}] += coflow.Bytes(r.Bytes)
+		key := [2]string{r.Tenant, r.Application}
+		if r.Bytes == coflow.Withheld || sums[key] == coflow.Withheld {
+			sums[key] = coflow.Withheld
+		} else {
+			sums[key] += coflow.Bytes(r.Bytes)
+		}
 	}
 	t := newTable(w, "tenant", "application", "delivered")
 	for _, key := range slices.SortedFunc(maps.Keys(sums), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
-		t.row(cmp.Or(key[0], "-"), cmp.Or(key[1], "-"), sums[key].Rounded())
+		t.row(cmp.Or(key[0], "-"), cmp.Or(key[1], "-"), sums[key].RoundedCount())
 	}
 	t.flush()
 }
@@ -79,7 +87,11 @@ func writeUsageCSV(w io.Writer, rows []*apiv1.UsageRow) error {
 	records := [][]string{{"day", "tenant", "application", "bytes"}}
 	for _, r := range rows {
 		application := formulaStart.ReplaceAllString(r.Application, "$1'$2")
-		records = append(records, []string{r.Day, r.Tenant, application, fmt.Sprint(r.Bytes)})
+		count := fmt.Sprint(r.Bytes)
+		if r.Bytes == coflow.Withheld { // A spreadsheet would add -1 to its sum.
+			count = coflow.Bytes(r.Bytes).RoundedCount()
+		}
+		records = append(records, []string{r.Day, r.Tenant, application, count})
 	}
 	return csv.NewWriter(w).WriteAll(records)
 }

@@ -19,7 +19,6 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	}
 	if l.IsRenewal() {
 		h.terms.Renew(now, l)
-		h.reporter.witness.Hear(l, h.terms.Fence())
 		return
 	}
 	previous, ok := h.terms.Accept(l)

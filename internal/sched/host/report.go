@@ -21,13 +21,13 @@ type reporter struct {
 	seq      uint64
 	full     bool        // the next report must be a full one
 	fullAt   coflow.Time // when the last full one was made
+	leasedAt coflow.Time // when the last lease came
 	sharedAt coflow.Time // when shares were last reported
 
 	quota       quota.Buckets
 	finalCounts []finalCount
 	answeredAt  coflow.Time // A leader has read all reports up to the one that was made then.
 	savesLateAt coflow.Time // when a leader last said that it had not saved them all
-	witness     counts.Witness
 	sweptAt     coflow.Time // answeredAt, when counts were last forgotten
 
 	connections *Connections
@@ -44,9 +44,9 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	rp.seq++
 	r.Seq, r.Full = rp.seq, rp.full
 	rp.full = false
-	rp.witness.Tell(r)
 	r.Crowded = rp.counts.keeper.IsCrowded(rp.coflows.flows)
 	withCounts := rp.timer.Begin(now, jitter)
+	r.LeaseAge, r.LacksGrowth = now-rp.leasedAt, !withCounts && !r.Full
 	rp.quota.Begin(now)
 	var moreTallies bool
 	r.Tallies, moreTallies = rp.connections.takeTallies(r.Full, &rp.quota)
@@ -113,6 +113,7 @@ func (rp *reporter) takeCounts(r *wire.Report, grown bool) (more bool) {
 
 // hear takes a lease, and the fence of the one before it.
 func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
+	rp.leasedAt = now
 	// Leases and reports carry only what has changed, so after a gap in either the leader needs a full report.
 	expected := wire.Fence{Epoch: previous.Epoch, Term: previous.Term, Seq: previous.Seq + 1}
 	missedLease := l.Fence.Seq > 1 && l.Fence != expected
@@ -131,7 +132,6 @@ func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 		rp.answeredAt = l.Answers
 		rp.dropFinalCounts()
 	}
-	rp.witness.Hear(l, l.Fence)
 	rp.usage.Hear(l)
 	if l.KeepMarks {
 		rp.savesLateAt = now

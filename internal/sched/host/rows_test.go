@@ -10,7 +10,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host/quota"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A throng has host 0 send host 1 many coflows, under the leases of a cluster of 2,000 hosts.
@@ -20,12 +19,14 @@ type throng struct {
 	written coflow.Bytes
 
 	// These are what host 1 has reported.
-	leader  *plan.Planner
-	rows    int
-	last    map[coflow.ID]wire.HostCoflow
-	counted map[coflow.ID]coflow.Bytes
-	tallies map[coflow.ID]wire.CoflowTally
-	waited  map[coflow.Tenant]bool
+	leader   *plan.Planner
+	lease    wire.Fence // the leader's last, which the reports are made to name
+	leasedAt coflow.Time
+	rows     int
+	last     map[coflow.ID]wire.HostCoflow
+	counted  map[coflow.ID]coflow.Bytes
+	tallies  map[coflow.ID]wire.CoflowTally
+	waited   map[coflow.Tenant]bool
 }
 
 func newThrong(t *testing.T) *throng {
@@ -33,14 +34,20 @@ func newThrong(t *testing.T) *throng {
 		testNet: newTestNet(t, 2), last: map[coflow.ID]wire.HostCoflow{}, counted: map[coflow.ID]coflow.Bytes{},
 		tallies: map[coflow.ID]wire.CoflowTally{}, waited: map[coflow.Tenant]bool{},
 	}
+	s.elect()
+	s.beat()
+	return s
+}
+
+// elect makes a leader that knows nothing of the last.
+func (s *throng) elect() {
 	s.leader = plan.New(s.now, plan.Config{StateOf: func(coflow.ID) coflow.State { return coflow.Active }})
 	hosts := map[coflow.Host]coflow.Rate{}
 	for h := range coflow.Host(2000) {
 		hosts[h] = coflow.Mbps
 	}
 	s.leader.Configure(s.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: hosts})
-	s.beat()
-	return s
+	s.leader.Started(plan.Start{Host: 1, Incarnation: s.hosts[1].incarnation, Number: 1})
 }
 
 func ticketOf(tenant coflow.Tenant, n int) coflow.Ticket {
@@ -77,7 +84,11 @@ func (s *throng) beat() {
 	for _, a := range s.hosts {
 		a.lease(func(l *wire.Lease) { l.MarkBudget, l.AckRate, l.ReportGap = 65, 500, wire.MaxReportGap })
 	}
+	s.leader.Plan(s.now, func(l *wire.Lease) { s.lease, s.leasedAt = l.Fence, s.now })
 	s.run(wire.MaxReportGap)
+	for _, r := range s.hosts[1].reports {
+		r.Lease, r.LeaseAge = s.lease, r.SentAt-s.leasedAt
+	}
 	s.leader.Hear(s.now, s.hosts[1].reports...)
 	for _, r := range s.hosts[1].reports {
 		s.rows += plan.Rows(r)
@@ -133,7 +144,14 @@ func TestOnlyATenantBeyondItsRateHasLateCounts(t *testing.T) {
 
 // N111. Each of the tenant's coflows is on all 2,000 hosts, and the registry would refuse one more.
 func TestATenantAtItsBoundHasCurrentCounts(t *testing.T) {
-	expectCurrentCounts(t, plan.MaxTenantWidth/2000)
+	s := newThrong(t)
+	s.stream(1, plan.MaxTenantWidth/2000)
+	for range 30 {
+		s.move()
+		if lag := s.lag(1); lag > 1 {
+			t.Fatalf("its counts are %d heartbeats late", lag)
+		}
+	}
 }
 
 // N111. A leader must not vouch for counts that still wait on their hosts, or the next would not wait for a host that is silent.
@@ -157,21 +175,33 @@ func TestALeaderKnowsHowLateTheCountsOfATenantBeyondItsBoundAre(t *testing.T) {
 	}
 }
 
-// Its coflows have stated no hosts, and widened after their admission.
-func TestATenantBeyondItsBoundHasCurrentCounts(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "N111", Symptom: "heartbeats late"}) {
-		expectCurrentCounts(t, 4*plan.MaxTenantWidth/2000)
-	}
-}
-
-func expectCurrentCounts(t *testing.T, coflows int) {
+// N111. The tenant's coflows have stated no hosts, and widened after their admission. No rate would keep all their counts current.
+func TestANewLeaderShowsNoCountOfATenantBeyondItsBoundUntilItHasThemAll(t *testing.T) {
 	s := newThrong(t)
-	s.stream(1, coflows)
+	s.stream(1, 4*plan.MaxTenantWidth/2000)
 	for range 30 {
 		s.move()
-		if lag := s.lag(1); lag > 1 {
-			t.Fatalf("its counts are %d heartbeats late", lag)
+	}
+	if s.lag(1) <= 1 {
+		t.Fatal("the tenant's counts are current")
+	}
+	inherited := s.written
+	s.elect()
+	clear(s.counted)
+	s.hosts[1].LeaderChanged(s.now)
+	shows := func() bool { gaps := s.leader.Gaps(s.now); return len(gaps.Hosts)+len(gaps.Tenants) == 0 }
+	for beat := range 60 {
+		if beat < 40 {
+			s.move()
+		} else {
+			s.beat()
 		}
+		if least := s.written - s.lag(1); shows() && least < inherited {
+			t.Fatalf("it would show %d bytes of the %d from before its term", least, inherited)
+		}
+	}
+	if !shows() {
+		t.Error("it has all counts, and shows none")
 	}
 }
 

@@ -75,6 +75,10 @@ func (c *crowd) open(firstFlow coflow.FlowID) {
 func (c *crowd) elect() {
 	c.leader = plan.New(c.now, plan.Config{Term: 3})
 	c.leader.Configure(c.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: port, 1: port}})
+	for _, a := range c.hosts { // A host gets no lease until some start of it is in the log.
+		c.turnover++
+		c.leader.Started(plan.Start{Host: a.id, Incarnation: a.incarnation, Number: c.turnover})
+	}
 }
 
 func (c *crowd) failOver() {

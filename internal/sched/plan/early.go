@@ -21,6 +21,7 @@ type earlyReports struct {
 	tallies  []hostTally
 	overflow bool // Some acknowledgements, watermarks or tallies were dropped.
 	age      time.Duration
+	since    coflow.Time // about when the first came
 }
 
 // earlyReportsOf returns nil for a coflow that is not about to be admitted.
@@ -34,7 +35,7 @@ func (s *coflowShard) earlyReportsOf(id coflow.ID) *earlyReports {
 	if s.early == nil {
 		s.early = map[coflow.ID]*earlyReports{}
 	}
-	s.early[id] = &earlyReports{rows: map[coflow.Host]row{}}
+	s.early[id] = &earlyReports{rows: map[coflow.Host]row{}, since: s.planner.plannedAt}
 	return s.early[id]
 }
 

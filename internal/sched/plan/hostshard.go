@@ -59,7 +59,9 @@ type host struct {
 
 	// These are the tenants that had more acknowledgements, as of the last report and of the last lease.
 	moreAcks, hadMoreAcks []coflow.Tenant
-	behindSince           coflow.Time // Every report from then on has had moreAcks, if the last one has.
+
+	// The last report was made after madeAfter, however late it was read. The planner has what the host had received by countedUpTo.
+	madeAfter, countedUpTo coflow.Time
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.

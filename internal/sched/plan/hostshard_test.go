@@ -15,7 +15,15 @@ import (
 func plannerOfTwoHosts() *Planner {
 	p := New(0, Config{StateOf: func(coflow.ID) coflow.State { return coflow.Complete }})
 	p.Configure(0, Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: 1e9, 1: 1e9}})
+	recordFirstStarts(p)
 	return p
+}
+
+// recordFirstStarts lets every host have leases.
+func recordFirstStarts(p *Planner) {
+	for _, h := range p.sortedHosts {
+		p.Started(Start{Host: h.id, Number: Turnover(h.id) + 1})
+	}
 }
 
 // A randomCluster is a planner under random reports, with agents that add up their leases as real ones do.
@@ -52,6 +60,7 @@ func runCrowdWith(t *testing.T, seed uint64, config Config) *randomCluster {
 		c.terms[h] = map[coflow.ID]wire.CoflowTerms{}
 	}
 	c.Configure(0, cluster)
+	recordFirstStarts(c.Planner)
 	for id := range coflow.ID(coflows) {
 		c.Admit(0, Admission{Ticket: coflow.Ticket{Coflow: id + 1, Tenant: coflow.Tenant(id % 3), Weight: 1}})
 	}
@@ -254,6 +263,7 @@ func TestLongSealsFollowOneAnotherAsFastAsLeaderAndAgentCanBear(t *testing.T) {
 			reports = append(reports, &wire.Report{Host: h * shards, Full: true, Coflows: uses})
 		}
 		p.Configure(0, cluster)
+		recordFirstStarts(p)
 		p.Plan(0, func(*wire.Lease) {})
 		told := 0
 		for now := coflow.Time(0); now < span; now += Period {

@@ -61,7 +61,7 @@ func (p *Planner) ReportGap() time.Duration {
 
 // scheduleLease brings a host's next lease forward, as far as the urgency calls for.
 func (s *hostShard) scheduleLease(now coflow.Time, h *host, urgency urgency) {
-	if urgency == withNextLease || !h.inContact {
+	if urgency == withNextLease || !h.inContact || h.recorded.Number == 0 { // No later leader would wait for a host that the log has never seen.
 		return
 	}
 	p := s.planner

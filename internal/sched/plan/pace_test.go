@@ -30,6 +30,7 @@ func newFleet(hosts int, policy coflow.Policy) *fleet {
 		cluster.Hosts[h] = wholePort
 	}
 	f.Configure(0, cluster)
+	recordFirstStarts(f.Planner)
 	for h := range coflow.Host(hosts) {
 		f.report(h, wire.Report{Full: true})
 	}

@@ -111,15 +111,3 @@ func (h *leaseHolder) renew(now coflow.Time, life time.Duration, deaf bool) bool
 	}
 	return true
 }
-
-// AppendRepeats appends renewals that prolong nothing, for up to so many hosts that have reported lately. They can carry
-// what must not wait for the planner.
-func (s *Renewals) AppendRepeats(repeats []Renewal, now coflow.Time, life time.Duration, most int) []Renewal {
-	for i := 0; i < len(s.holders) && most > 0; i++ {
-		if h := &s.holders[i]; h.leaseBegins != 0 && now-h.clockReadAt < life {
-			repeats = append(repeats, Renewal{h.host, h.incarnation, h.leaseBegins})
-			most--
-		}
-	}
-	return repeats
-}

@@ -51,15 +51,13 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	}
 	h.synced = r.Full || h.synced && r.Seq == h.seq+1
 	h.seq = r.Seq
+	s.planner.dateCounts(now, h, r)
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor, h.isLeaky = r.Floor, r.InPlaceFault
-	if len(h.moreAcks) == 0 {
-		h.behindSince = now
-	}
 	s.setMoreAcks(h, r.MoreAcks)
 	h.awaitedAcks = h.awaitedAcks.following(r)
-	s.planner.followFirstReport(now, h, r)
+	h.followFirstReport(now, r)
 	h.busy = r.Busy
 	h.draining = r.Draining
 	h.crowded = r.Crowded
@@ -280,7 +278,7 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 		if h.seq > 0 {
 			h.replaced = replacedAgent{h.incarnation, h.answers + now - h.heardAt}
 		}
-		h.freshAt, h.markerLease = 0, 0
+		h.freshAt, h.markerLease, h.madeAfter = 0, 0, 0
 	}
 	h.inContact = true
 	h.sessionAt, s.sessionAt = now, now

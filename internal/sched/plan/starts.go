@@ -56,7 +56,11 @@ func (p *Planner) Starts() (news []Start) {
 // Started takes a start that the log has recorded.
 func (p *Planner) Started(s Start) {
 	if h := p.hosts[s.Host]; h != nil {
+		isFirst := h.recorded.Number == 0
 		h.recorded = s
+		if isFirst {
+			p.hostShardOf(h.id).scheduleLease(p.plannedAt, h, atOnce)
+		}
 		p.proposeStartAgain(h)
 	}
 }

@@ -101,7 +101,7 @@ type Coflow struct {
 	Flows uint64 `protobuf:"varint,8,opt,name=flows,proto3" json:"flows,omitempty"`
 	// How many hosts the job stated.
 	Width uint32 `protobuf:"varint,9,opt,name=width,proto3" json:"width,omitempty"`
-	// Bytes delivered as of the last durable checkpoint, or in all once it is complete. It never falls.
+	// Bytes delivered as of the last durable checkpoint. It never falls. It is -1 while it is withheld: see service_in_doubt.
 	ServiceBytes int64 `protobuf:"varint,10,opt,name=service_bytes,json=serviceBytes,proto3" json:"service_bytes,omitempty"`
 	// Busiest-port service taken over from the coflow that this one continues.
 	InheritedBytes int64                  `protobuf:"varint,11,opt,name=inherited_bytes,json=inheritedBytes,proto3" json:"inherited_bytes,omitempty"`
@@ -117,10 +117,12 @@ type Coflow struct {
 	// More may have been delivered than service_bytes says. It is set from admission until about a second after the end,
 	// when every host has reported. It stays set if a fault may have cost the count some bytes.
 	ServiceIsLowerBound bool `protobuf:"varint,18,opt,name=service_is_lower_bound,json=serviceIsLowerBound,proto3" json:"service_is_lower_bound,omitempty"`
-	// Set if service_bytes may lack more than a failover's second. It names the silent hosts that may know more, and the remedy.
-	// Only a request with accept_doubtful_service gets such an answer.
+	// Why service_bytes is withheld, or else empty. A new leader withholds a count until it has heard the hosts that may know
+	// more of it. This names them, and the remedy.
 	ServiceInDoubt string `protobuf:"bytes,19,opt,name=service_in_doubt,json=serviceInDoubt,proto3" json:"service_in_doubt,omitempty"`
-	Job            string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
+	// Only beside a withheld count: what the log has of it, which may lack any amount.
+	SavedBytes int64  `protobuf:"varint,32,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	Job        string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
 	// What its job's earlier runs led the scheduler to expect, or 0.
 	ExpectedBytes int64 `protobuf:"varint,31,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// No job has registered it: it is one burst of connections that nobody claims. It ends as unverified, and never as complete.
@@ -292,6 +294,13 @@ func (x *Coflow) GetServiceInDoubt() string {
 	return ""
 }
 
+func (x *Coflow) GetSavedBytes() int64 {
+	if x != nil {
+		return x.SavedBytes
+	}
+	return 0
+}
+
 func (x *Coflow) GetJob() string {
 	if x != nil {
 		return x.Job
@@ -407,7 +416,9 @@ type RegisterRequest struct {
 	// The name of what recurs, such as "daily-etl/stage-3", within the tenant. Optional. A job whose last runs were all large
 	// has its coflows demoted sooner, which lets others finish first. It promises nothing about this run.
 	Job string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
-	// As in GetRequest.
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 	AcceptDoubtfulService bool `protobuf:"varint,14,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -548,6 +559,7 @@ func (x *RegisterRequest) GetJob() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 func (x *RegisterRequest) GetAcceptDoubtfulService() bool {
 	if x != nil {
 		return x.AcceptDoubtfulService
@@ -1102,7 +1114,9 @@ type SealRequest struct {
 	Received bool `protobuf:"varint,8,opt,name=received,proto3" json:"received,omitempty"`
 	// As in this caller's registration. If it is set, received speaks only for this caller's own connections.
 	Caller uint64 `protobuf:"varint,9,opt,name=caller,proto3" json:"caller,omitempty"`
-	// As in GetRequest.
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 	AcceptDoubtfulService bool `protobuf:"varint,10,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1208,6 +1222,7 @@ func (x *SealRequest) GetCaller() uint64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 func (x *SealRequest) GetAcceptDoubtfulService() bool {
 	if x != nil {
 		return x.AcceptDoubtfulService
@@ -1362,7 +1377,9 @@ type GetRequest struct {
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// For an administrator, whose name it is.
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// If the count depends on hosts that a new leader has not heard, set service_in_doubt, and do not fail as unavailable.
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 	AcceptDoubtfulService bool `protobuf:"varint,4,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1419,6 +1436,7 @@ func (x *GetRequest) GetTenant() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 func (x *GetRequest) GetAcceptDoubtfulService() bool {
 	if x != nil {
 		return x.AcceptDoubtfulService
@@ -1480,7 +1498,9 @@ type ListRequest struct {
 	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// 100 if unset, and 1000 at most.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	// As in GetRequest.
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 	AcceptDoubtfulService bool `protobuf:"varint,5,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1544,6 +1564,7 @@ func (x *ListRequest) GetLimit() uint32 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 func (x *ListRequest) GetAcceptDoubtfulService() bool {
 	if x != nil {
 		return x.AcceptDoubtfulService
@@ -1613,7 +1634,9 @@ type WaitRequest struct {
 	Timeout *durationpb.Duration `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// The caller still needs the coflow, so its idle time-out starts again.
 	KeepAlive bool `protobuf:"varint,4,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
-	// As in GetRequest.
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 	AcceptDoubtfulService bool `protobuf:"varint,5,opt,name=accept_doubtful_service,json=acceptDoubtfulService,proto3" json:"accept_doubtful_service,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1677,6 +1700,7 @@ func (x *WaitRequest) GetKeepAlive() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
 func (x *WaitRequest) GetAcceptDoubtfulService() bool {
 	if x != nil {
 		return x.AcceptDoubtfulService
@@ -2329,7 +2353,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x05\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x06\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2351,14 +2375,16 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\atunnels\x18\x10 \x01(\bR\atunnels\x12#\n" +
 	"\raccept_broken\x18\x11 \x01(\bR\facceptBroken\x123\n" +
 	"\x16service_is_lower_bound\x18\x12 \x01(\bR\x13serviceIsLowerBound\x12(\n" +
-	"\x10service_in_doubt\x18\x13 \x01(\tR\x0eserviceInDoubt\x12\x10\n" +
+	"\x10service_in_doubt\x18\x13 \x01(\tR\x0eserviceInDoubt\x12\x1f\n" +
+	"\vsaved_bytes\x18  \x01(\x03R\n" +
+	"savedBytes\x12\x10\n" +
 	"\x03job\x18\x1e \x01(\tR\x03job\x12%\n" +
 	"\x0eexpected_bytes\x18\x1f \x01(\x03R\rexpectedBytes\x12\x1a\n" +
 	"\binferred\x18( \x01(\bR\binferred\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xa0\x04\n" +
+	"retryAfter\"\xa4\x04\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2377,8 +2403,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
 	"\bturnover\x18\f \x01(\rR\bturnover\x12\x1b\n" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
-	"\x03job\x18\x14 \x01(\tR\x03job\x126\n" +
-	"\x17accept_doubtful_service\x18\x0e \x01(\bR\x15acceptDoubtfulService\"C\n" +
+	"\x03job\x18\x14 \x01(\tR\x03job\x12:\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\"C\n" +
 	"\fMissedStarts\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
 	"\vMissedStart\x12\x1a\n" +
@@ -2410,7 +2436,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"3\n" +
 	"\tFlowRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe5\x03\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe9\x03\n" +
 	"\vSealRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_flows\x18\x02 \x01(\x04R\n" +
@@ -2422,9 +2448,9 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x05hosts\x18\x06 \x03(\tR\x05hosts\x12#\n" +
 	"\raccept_broken\x18\a \x01(\bR\facceptBroken\x12\x1a\n" +
 	"\breceived\x18\b \x01(\bR\breceived\x12\x16\n" +
-	"\x06caller\x18\t \x01(\x04R\x06caller\x126\n" +
+	"\x06caller\x18\t \x01(\x04R\x06caller\x12:\n" +
 	"\x17accept_doubtful_service\x18\n" +
-	" \x01(\bR\x15acceptDoubtfulService\x1a;\n" +
+	" \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\x1a;\n" +
 	"\rAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\">\n" +
@@ -2434,31 +2460,31 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\x80\x01\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\x84\x01\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x126\n" +
-	"\x17accept_doubtful_service\x18\x04 \x01(\bR\x15acceptDoubtfulService\"=\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12:\n" +
+	"\x17accept_doubtful_service\x18\x04 \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\"=\n" +
 	"\vGetResponse\x12.\n" +
-	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\xba\x01\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\xbe\x01\n" +
 	"\vListRequest\x12-\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x15.shufflefair.v1.StateR\x06states\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\x126\n" +
-	"\x17accept_doubtful_service\x18\x05 \x01(\bR\x15acceptDoubtfulService\"T\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12:\n" +
+	"\x17accept_doubtful_service\x18\x05 \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\"T\n" +
 	"\fListResponse\x120\n" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xd0\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xd4\x01\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0euntil_admitted\x18\x02 \x01(\bR\runtilAdmitted\x123\n" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
 	"\n" +
-	"keep_alive\x18\x04 \x01(\bR\tkeepAlive\x126\n" +
-	"\x17accept_doubtful_service\x18\x05 \x01(\bR\x15acceptDoubtfulService\">\n" +
+	"keep_alive\x18\x04 \x01(\bR\tkeepAlive\x12:\n" +
+	"\x17accept_doubtful_service\x18\x05 \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\">\n" +
 	"\fWaitResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"2\n" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +

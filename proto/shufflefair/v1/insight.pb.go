@@ -1674,7 +1674,9 @@ type GetUsageResponse struct {
 	// The next page's first_day, or empty if this is the last.
 	NextDay string `protobuf:"bytes,2,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
 	// Rows from before `upgrade finish` are left out, since a removed tenant may have had the same name. Administrators get them.
-	Withheld      bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// Why some rows' bytes are -1, or else empty. They take in a count that is withheld: see Coflow.service_in_doubt.
+	InDoubt       string `protobuf:"bytes,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,13 +1732,21 @@ func (x *GetUsageResponse) GetWithheld() bool {
 	return false
 }
 
+func (x *GetUsageResponse) GetInDoubt() string {
+	if x != nil {
+		return x.InDoubt
+	}
+	return ""
+}
+
 type UsageRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Day   string                 `protobuf:"bytes,1,opt,name=day,proto3" json:"day,omitempty"`
 	// Empty for unclaimed connections whose tenant was not known.
-	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Application   string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
-	Bytes         int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Tenant      string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Application string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	// It is -1 while it is withheld.
+	Bytes         int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,11 +2300,12 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"I\n" +
 	"\x0fGetUsageRequest\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\tR\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\tR\alastDay\"w\n" +
+	"\blast_day\x18\x02 \x01(\tR\alastDay\"\x92\x01\n" +
 	"\x10GetUsageResponse\x12,\n" +
 	"\x04rows\x18\x01 \x03(\v2\x18.shufflefair.v1.UsageRowR\x04rows\x12\x19\n" +
 	"\bnext_day\x18\x02 \x01(\tR\anextDay\x12\x1a\n" +
-	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"l\n" +
+	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x19\n" +
+	"\bin_doubt\x18\x04 \x01(\tR\ainDoubt\"l\n" +
 	"\bUsageRow\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\tR\x03day\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12 \n" +

@@ -1,4 +1,4 @@
-import { $, atLeast, bar, bytes, duration, hostLink, html, lifetime, link, rounded, speed, stretch, table, tile, whole, word } from './draw.js';
+import { $, bar, bytes, delivered, duration, hostLink, html, lifetime, link, rounded, speed, stretch, table, tile, whole, word } from './draw.js';
 
 const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
 
@@ -6,7 +6,7 @@ export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement
   const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its connections` : `flows in its seal: ${whole(c.flows)}`;
   const figures = [
     tile('State', word(c.state), `${duration(lifetime(c))} ${c.endedAt ? 'from start to end' : 'so far'}`),
-    tile('Delivered', atLeast(c) + bytes(deliveredBytes ?? c.serviceBytes), c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : 'not sealed'),
+    tile('Delivered', delivered(c, deliveredBytes), c.serviceInDoubt ?? (c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : 'not sealed')),
   ];
   const cards = [];
   if (findings.length) cards.push(card(placement ? 'Why' : 'Where its time went', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))));

@@ -28,7 +28,8 @@ export const activeTable = coflows => table(['Coflow', 'Tenant', 'Queue', 'Ports
   coflows.map(c => [link(c), c.tenant, whole(c.queue), whole(c.ports), bytes(c.deliveredBytes), duration(c.ageSeconds)]));
 
 export const word = constant => constant.replace(/^[A-Z]+_/, '').toLowerCase();
-export const atLeast = c => c.serviceIsLowerBound && c.endedAt ? '≥ ' : '';
+export const delivered = (c, count = c.serviceBytes) => c.serviceInDoubt ? html('span', { title: c.serviceInDoubt }, 'withheld')
+  : (c.serviceIsLowerBound && c.endedAt ? '≥ ' : '') + bytes(count);
 export const lifetime = c => Math.max((c.endedAt ? new Date(c.endedAt) : new Date()) - new Date(c.registeredAt), 0) / 1000;
 
 export const percent = part => `${100 * Math.min(part, 1)}%`;

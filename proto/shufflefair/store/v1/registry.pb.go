@@ -1974,11 +1974,12 @@ func (x *Retry) GetHost() uint32 {
 	return 0
 }
 
-// Absent lists the silent hosts of which the log has all that a leader was told. It replaces the last list.
+// Absent lists the silent hosts that a leader still waits for. It replaces the last list.
 type Absent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
-	Hosts []uint32               `protobuf:"varint,2,rep,packed,name=hosts" json:"hosts,omitempty"`
+	// Only entries of protocol 13 have these.
+	Hosts []uint32 `protobuf:"varint,2,rep,packed,name=hosts" json:"hosts,omitempty"`
 	// These hosts may know of bytes that the log lacks, of the coflows that had arrived by owed_up_to.
 	Owing         []uint32 `protobuf:"varint,3,rep,packed,name=owing" json:"owing,omitempty"`
 	OwedUpTo      uint64   `protobuf:"varint,4,opt,name=owed_up_to,json=owedUpTo" json:"owed_up_to,omitempty"`
