@@ -31,13 +31,10 @@ func (e *TunnelError) Error() string { return e.Code + ": " + e.Message }
 
 // A tunnelEvent is a line of the agent's answer to a request for a tunnel.
 type tunnelEvent struct {
-	Event       string
-	Host        string
-	Port        int
-	From        string
-	Handle      string
-	Unwitnessed bool
-	serverView
+	Event string
+	Host  string
+	Port  int
+	From  string
 	TunnelError
 }
 
@@ -52,10 +49,10 @@ func nextEvent(events *json.Decoder) (e tunnelEvent, err error) {
 }
 
 // awaitAccepted passes over the refusals of other users' connections, which are no fault of the one from this address.
-func awaitAccepted(events *json.Decoder, own string) (handle string, _ error) {
+func awaitAccepted(events *json.Decoder, own string) error {
 	for {
 		if e, err := nextEvent(events); e.Event != "refused" || e.From == own {
-			return e.Handle, err
+			return err
 		}
 	}
 }
@@ -120,9 +117,6 @@ func (c *Client) hostName(ctx context.Context) (string, error) {
 func (s *Scope) Connect(host string, port uint16) (*Conn, error) { return s.connect(host, port, false) }
 
 func (s *Scope) connect(host string, port uint16, library bool) (*Conn, error) {
-	if s.withheld.Load() >= maxWithheld {
-		return nil, fmt.Errorf("%d closed connections wait for the job to return: call CloseWrite on each that is whole", maxWithheld)
-	}
 	if err := s.beginDial(); err != nil {
 		return nil, err
 	}
@@ -141,9 +135,6 @@ func (s *Scope) beginDial() error {
 	defer s.mu.Unlock()
 	if s.returned {
 		return errReturned
-	}
-	if s.standoff != nil && !s.received.Load() { // Each further one could cost as long a wait.
-		return s.standoff
 	}
 	s.dials.Add(1)
 	return nil
@@ -193,18 +184,15 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 		return nil, err
 	}
 	tcp := dialled.(*net.TCPConn)
-	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, socket: tcp, scope: s, server: server, library: library, judged: make(chan struct{})}
+	conn := &Conn{TCPConn: tcp, tcpMethods: tcp, scope: s, server: server, library: library, judged: make(chan struct{})}
 	// The job must not have the socket before the agent has accepted it, since the agent cannot tell who owned a closed one.
-	conn.handle, err = awaitAccepted(events, dialled.LocalAddr().String())
-	if err != nil {
+	if err := awaitAccepted(events, dialled.LocalAddr().String()); err != nil {
 		_ = dialled.Close()
 		return nil, broke(err)
 	}
 	err = s.admit(conn, func() error {
 		defer answer.Body.Close()
-		end, err := nextEvent(events)
-		conn.unwitnessed.Store(end.Unwitnessed)
-		conn.doubtEnd()
+		_, err := nextEvent(events)
 		return err
 	})
 	if err != nil {
@@ -219,25 +207,16 @@ func (s *Scope) request(host string, port uint16, library, direct bool) (_ *Conn
 func (s *Scope) admit(conn *Conn, awaitEnd func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.job.Err() != nil || s.returned && !conn.library {
+	if s.ended || s.returned && !conn.library {
 		return errReturned
 	}
-	s.made++
-	conn.held, conn.release = context.WithCancelCause(s.job)
 	s.open[conn], s.unjudged[conn] = struct{}{}, struct{}{}
 	s.watchers.Go(func() {
 		defer close(conn.judged)
-		if err := awaitEnd(); err != nil {
-			s.fail(conn.server, conn.explain(err))
-		} else {
-			s.failHere(conn, conn.checkDiscarded())
-		}
+		conn.judge(awaitEnd())
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.unjudged, conn)
-		if !conn.copied.Load() { // Nothing is left to hold, unless a copy has yet to read the end.
-			conn.release(nil)
-		}
 	})
 	return nil
 }
@@ -253,10 +232,16 @@ func whyBroken(events *json.Decoder, symptom error) error {
 }
 
 // DialContext is Connect for a library that takes a dialer, such as http.Transport. The coflow's context governs.
-// Such a library never calls CloseWrite, so its protocol must mark the ends of its requests. Its connections end when the job
-// returns nil, or when net/http closes them between requests. If the server has few workers, call CloseWrite on each before any
-// other library closes it, or give that library a wrapper whose Close does so. Such a wrapper ends a failed request cleanly
-// too. The result is a *Conn.
+// The result is a *Conn.
+//
+// Such a library never calls CloseWrite, so its protocol must mark the ends of its messages, and the job must return its
+// errors. Its connection also ends cleanly if it is idle when the library closes it or the job returns nil: no read or write
+// has failed, and the last request has had an answer. For a library that expects no answer, wrap the Conn so that Close
+// calls CloseWrite first. That ends a failed request cleanly too.
+//
+// Two things happen to a library's sound connections and to its broken ones alike: it reads the server's end, or its closing
+// message of TLS meets a server that has hung up. Client.Coflow then succeeds, but leaves the coflow Unverified unless the
+// job calls ConfirmReceived.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

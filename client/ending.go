@@ -1,5 +1,14 @@
 package client
 
+// This file decides whether a Conn's server is shown a clean end or a reset.
+//
+// A job that fails closes its connections with the same calls as one that has finished, so Close says nothing about the
+// stream. Every socket is therefore set to be reset when it is closed, which holds also if the process dies. Only CloseWrite
+// changes that, or a library that leaves its connection idle. Either ending goes out at once, and none waits for the job.
+// See journal/decisions/no-end-is-held-or-guessed.md.
+//
+// Lock order: Conn.discarding, Scope.mu, Conn.mu.
+
 import (
 	"cmp"
 	"context"
@@ -8,27 +17,34 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"syscall"
 	"time"
 )
 
-// This file decides whether a Conn's server is shown a clean end or a reset. See journal/decisions/an-end-needs-a-word-or-no-reader.md.
+const (
+	// writePatience is how long a write may go on once its connection is being ended. The connection is then reset.
+	writePatience = time.Second
+	// maxTrailer bounds what a server sends that is no answer: TLS's session tickets and closing message, or HTTP/2's last frames.
+	maxTrailer = 16 << 10
+	// maxFarewell bounds what TLS and HTTP/2 send on an idle connection: a closing message, or a few frames of control.
+	maxFarewell = 128
 
-// writePatience is how long a write may go on after its job has returned. Its connection is then reset.
-const writePatience = time.Second
+	unbounded = math.MaxInt64 - 1
+)
 
-// maxTrailer bounds what a server sends that is no answer: TLS's session tickets and closing message, or HTTP/2's last frames.
-const maxTrailer = 16 << 10
-
-const unbounded = math.MaxInt64 - 1
+var (
+	errCutShort = errors.New("its last write or copy failed or outlasted the job: call CloseWrite before you stop a copy that has sent everything")
+	errGivenUp  = errors.New("the job has given it up")
+	errUnread   = errors.New("it was closed with an answer unread")
+	errBusy     = errors.New("its library left it with a request unanswered: if that was whole, call CloseWrite before the library closes it")
+	errUnended  = errors.New("it was reset, since the job did not end it: call CloseWrite on each connection that is whole, and SetLinger(0) on one that is not, or ConfirmReceived once all answers are in")
+)
 
 // A descriptor is one of those that this package has of a connection's socket.
 type descriptor interface {
-	io.ReadWriteCloser
+	io.ReadCloser
 	syscall.Conn
 	SetReadDeadline(time.Time) error
-	SetWriteDeadline(time.Time) error
 }
 
 // control ignores a descriptor that is closed, and a socket that is broken. The agent tells what became of those.
@@ -45,145 +61,149 @@ func closeCleanly(d descriptor) error {
 	return d.Close()
 }
 
-// An ending is what a connection's server may be shown at the moment.
-type ending uint8
-
-const (
-	endCleanly     ending = iota
-	endWithJob            // cleanly, if that succeeds or the server closes
-	endAfterWrites        // as those under way turn out
-	endInReset
-)
-
-func (c *Conn) ending() ending {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case c.abortive, c.stream == cutShort:
-		return endInReset
-	case c.stream == whole:
-		return endCleanly
-	case c.leftByHTTP && c.underTLS:
-		return endCleanly
-	case c.writing > 0:
-		return endAfterWrites
-	case c.leftByHTTP && c.answered && !c.isConnect:
-		return endCleanly
+// CloseWrite says that the job has sent everything, and shows the server a clean end at once. If the last write has failed,
+// or one is still blocked after a second, it resets the connection instead, and fails.
+func (c *Conn) CloseWrite() (err error) {
+	if c.closed.Load() {
+		return net.ErrClosed
 	}
-	return endWithJob
-}
-
-// trailer is how much the server may still send after Close, without that being an answer which nobody reads.
-func (c *Conn) trailer() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.underTLS || c.library && c.isHTTP2 {
-		return maxTrailer
+	if c.isWriting() { // An empty write waits for one that is blocked, but not for a copy that rests in its source.
+		giveUp := time.AfterFunc(writePatience, func() { _ = c.reset(c.TCPConn) })
+		_, err = c.TCPConn.Write(nil)
+		giveUp.Stop()
 	}
-	return 0
+	c.locked(func() {
+		if err != nil || c.stream == cutShort {
+			c.stream, err = cutShort, errCutShort
+		} else {
+			c.stream = whole
+		}
+	})
+	if err != nil {
+		_ = c.Close()
+		return err
+	}
+	return c.TCPConn.CloseWrite()
 }
 
-// httpLeavers close a connection of net/http's that is idle, or whose server has had the last word. Others close one whose request has failed.
-var httpLeavers = []string{
-	"net/http.(*Transport).CloseIdleConnections", "net/http.(*Transport).putOrCloseIdleConn", "net/http.(*persistConn).closeConnIfStillIdle",
-	"net/http.(*persistConn).readLoop", "net/http.(*http2ClientConn).closeIfIdle", "net/http.(*http2ClientConn).forgetStreamID",
-}
-
-// Close ends the job's use of the connection. Closing it with an answer unread breaks it, as in TCP.
+// Close ends the job's use of the connection. Unless CloseWrite came first, or a library closes it while it is idle, the
+// server gets a reset. Close then fails if that cuts off bytes which have had no answer. Closing a connection with an answer
+// unread breaks it, as in TCP.
 func (c *Conn) Close() error {
 	if c.closed.Swap(true) {
 		return net.ErrClosed
 	}
 	defer c.scope.forget(c)
-	if calledBy(httpLeavers...) != "" {
-		c.locked(func() { c.leftByHTTP = true })
-	}
-	ending, closedAt := c.ending(), time.Now()
-	if c.isResetByPeer() || ending == endInReset {
-		c.scope.sawBreak.Store(true)
+	if c.isResetByPeer() { // The agent says why.
 		return c.reset(c.TCPConn)
-	} else if ending == endCleanly && c.trailer() == 0 {
-		return closeCleanly(c.TCPConn)
+	}
+	if !c.library || !c.isWriting() { // A library's writer may have sent everything, and be about to return.
+		if why := c.whyNoEnd(); why != nil {
+			return c.refuseEnd(c.TCPConn, why)
+		} else if c.trailer() == 0 {
+			return closeCleanly(c.TCPConn)
+		}
 	}
 	kept, err := c.takeFromJob()
-	if err != nil {
-		return err
+	if err == nil {
+		go c.finish(kept, c.trailer())
 	}
-	c.scope.withheld.Add(1)
-	go func() {
-		defer c.scope.withheld.Add(-1)
-		defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
-		switch {
-		case ending == endCleanly:
-			c.finish(kept, maxTrailer, closedAt)
-		case c.awaitVerdict(kept):
-			c.finish(kept, unbounded, closedAt)
-		default:
-			_ = c.reset(kept)
-		}
-	}()
+	return err
+}
+
+// whyNoEnd returns the reason why the server may not be shown a clean end now, if there is one.
+func (c *Conn) whyNoEnd() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.abortive:
+		return errGivenUp
+	case c.stream == whole:
+		return nil
+	case c.stream == cutShort, c.writing > 0:
+		return errCutShort
+	case !c.library:
+		return errUnended
+	case c.readFailed && (c.stream != empty || !c.framed): // A library may drop a spare one in its handshake.
+		return errGivenUp
+	case !c.isAnswered():
+		return errBusy
+	}
 	return nil
+}
+
+// isAnswered reports whether the job has read since it last wrote more than its protocol's own messages. It needs the lock.
+func (c *Conn) isAnswered() bool {
+	return c.unanswered == 0 || c.framed && c.unanswered <= maxFarewell
+}
+
+// refuseEnd resets a connection for a reason from whyNoEnd. It returns an error if the job may take lost bytes for sent.
+func (c *Conn) refuseEnd(d descriptor, why error) error {
+	answered := false
+	c.locked(func() { c.whyReset, answered = why, c.isAnswered() })
+	unnoticed := !answered && (why == errUnended || why == errBusy)
+	err := c.scope.failHere(c, why, unnoticed)
+	if closed := c.reset(d); !unnoticed {
+		return closed
+	}
+	return err
+}
+
+// trailer is how much the server may still send after Close, without that being an answer which nobody reads.
+func (c *Conn) trailer() (most int64) {
+	c.locked(func() {
+		if c.framed {
+			most = maxTrailer
+		}
+	})
+	return most
 }
 
 // takeFromJob closes the job's descriptor, so that its readers and writers fail. It returns another, which keeps the socket open.
 func (c *Conn) takeFromJob() (descriptor, error) {
 	kept, err := c.TCPConn.File()
 	if err != nil {
-		c.locked(func() { c.abortive = true })
 		return nil, errors.Join(err, c.reset(c.TCPConn))
 	}
-	c.locked(func() { c.socket = kept })
 	_ = c.TCPConn.Close()
 	return kept, nil
 }
 
-func (c *Conn) finishLeftOpen(kept descriptor) {
-	defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(kept) })()
-	c.finish(kept, unbounded, time.Now())
+// finish ends a stream that has been taken from the job, and discards up to so much of what the server still sends.
+func (c *Conn) finish(d descriptor, most int64) {
+	defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(d) })()
+	c.awaitWrites(time.Now().Add(writePatience))
+	if why := c.whyNoEnd(); why != nil {
+		_ = c.refuseEnd(d, why)
+		return
+	}
+	control(d, func(fd int) {
+		_ = syscall.SetNonblock(fd, true) // A copy's Fd makes all descriptors block.
+		_ = syscall.Shutdown(fd, syscall.SHUT_WR)
+	})
+	_ = d.SetReadDeadline(time.Time{})
+	if c.discard(d, most) {
+		_ = closeCleanly(d)
+	} else {
+		_ = c.reset(d)
+	}
 }
 
-// checkDiscarded follows the agent's word that all has been read. It fails if a reader still wanted what was discarded.
-func (c *Conn) checkDiscarded() error {
-	c.discarding.Lock()
-	defer c.discarding.Unlock()
+func (c *Conn) isWriting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mayBeTrailer := (c.library || c.underTLS) && c.discarded <= maxTrailer
-	if c.lastRead == readPending && c.discarded > 0 && !mayBeTrailer {
-		return errors.New("its answer was still being read when the job returned: wait for the goroutine that reads it")
-	}
-	return nil
+	return c.writing > 0 && c.stream != whole
 }
 
-// awaitVerdict reports whether a connection that the job has closed may end cleanly. It may not if it breaks first, or
-// brings an answer that nobody will read.
-func (c *Conn) awaitVerdict(kept descriptor) bool {
-	c.holdsEnd.Store(true)
-	defer c.holdsEnd.Store(false)
-	job := c.held
-	if !c.copied.Load() {
-		woken := make(chan struct{})
-		defer context.AfterFunc(job, func() {
-			defer close(woken)
-			_ = kept.SetReadDeadline(time.Unix(1, 0))
-		})()
-		if err := c.discard(kept, c.trailer()); err == io.EOF && c.awaitServersClose(func(serverView, error) bool { return false }) {
-			return true
-		} else if err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return false
-		}
-		<-woken
+// awaitWrites lets a write return that may have sent everything.
+func (c *Conn) awaitWrites(deadline time.Time) {
+	for c.isWriting() && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
 	}
-	<-job.Done()
-	return context.Cause(job) == errSucceeded
 }
 
-func (s *Scope) isFailing() bool { return s.sawBreak.Load() && !s.acceptBroken.Load() }
-
-var errUnread = errors.New("it was closed with an answer unread")
-
-// discard reads until that fails, or until more than so many bytes have come.
-func (c *Conn) discard(d descriptor, most int64) error {
+// discard reads until that fails, and reports false if more than so many bytes have come.
+func (c *Conn) discard(d descriptor, most int64) bool {
 	c.discarding.Lock()
 	defer c.discarding.Unlock()
 	var n int64
@@ -193,9 +213,12 @@ func (c *Conn) discard(d descriptor, most int64) error {
 	} else {
 		n, err = io.CopyN(io.Discard, d, most+1)
 	}
-	c.noteReset(err)
-	c.locked(func() { c.discarded, c.unread = c.discarded+n, c.unread || err == nil })
-	return cmp.Or(err, errUnread)
+	c.locked(func() {
+		if c.discarded = n; err == nil {
+			c.whyReset = errUnread
+		}
+	})
+	return err != nil
 }
 
 // awaitByte is a read that takes nothing.
@@ -215,35 +238,9 @@ func awaitByte(d descriptor) (failure error) {
 	return cmp.Or(err, failure)
 }
 
-// awaitWrites gives the connection up if a write outlasts its job. One may have sent everything, and be about to return.
-func (c *Conn) awaitWrites(deadline time.Time) {
-	for ; c.ending() == endAfterWrites; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.locked(func() { c.stream, c.abortive = cutShort, true })
-		}
-	}
-}
-
-// finish ends a stream for which the job has vouched, and discards up to so much of what the server still sends.
-func (c *Conn) finish(d descriptor, most int64, closedAt time.Time) {
-	c.awaitWrites(time.Now().Add(writePatience))
-	control(d, func(fd int) { _ = syscall.SetNonblock(fd, true) }) // A copy's Fd makes all descriptors block.
-	if c.ending() == endInReset || c.sendAlert(d, closedAt) != nil {
-		_ = c.reset(d)
-		return
-	}
-	control(d, func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_WR) })
-	_ = d.SetReadDeadline(time.Time{})
-	if c.discard(d, most) == errUnread {
-		_ = c.reset(d)
-		return
-	}
-	_ = closeCleanly(d)
-}
-
 // reset closes one descriptor of the connection, and resets it even if the job has left a copy open.
 func (c *Conn) reset(d descriptor) error {
-	if c.copied.Load() && c.ending() != endCleanly {
+	if c.copied.Load() {
 		control(d, func(fd int) { disconnect(uintptr(fd)) })
 	}
 	return d.Close()
@@ -260,33 +257,25 @@ func (c *Conn) isResetByPeer() bool {
 	return c.wasReset
 }
 
-// whyGivenUp returns this end's reason to reset the connection, if it has one.
-func (c *Conn) whyGivenUp() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case c.stream == cutShort:
-		return errCutShort
-	case c.unread:
-		return errUnread
-	case c.abortive && c.stream != whole:
-		return errors.New("the job has given it up")
+// judge tells the Scope how the connection has ended, given the agent's verdict.
+func (c *Conn) judge(broken error) {
+	if broken == nil { // All has been read, but perhaps by discard.
+		c.discarding.Lock()
+		defer c.discarding.Unlock()
 	}
-	return nil
-}
-
-// mayBeGivenUp reports whether a server could take a part for the whole, if one of several connections ended with its job.
-func (c *Conn) mayBeGivenUp() bool {
 	c.mu.Lock()
-	ended, timedOut := c.stream == whole || c.leftByHTTP, c.lastRead == readTimedOut && !c.inHandshake
+	why, alertOnly := c.whyReset, c.library && c.alertOnly && !c.readFailed
+	stolen := c.reading && c.discarded > 0 && !((c.library || c.framed) && c.discarded <= maxTrailer)
 	c.mu.Unlock()
-	return !ended && (timedOut || !c.library && (c.copied.Load() || !c.endsByItself()))
-}
-
-// explain adds this end's reason, if it has one, to the agent's word that the connection broke.
-func (c *Conn) explain(broken error) error {
-	if why := c.whyGivenUp(); why != nil {
-		return fmt.Errorf("%w (%w)", broken, why)
+	switch {
+	case broken == nil && stolen:
+		_ = c.scope.failHere(c, errors.New("its answer was still being read when the job returned: wait for the goroutine that reads it"), false)
+	case broken == nil:
+	case why != nil:
+		c.scope.fail(c.server, fmt.Errorf("%w (%w)", broken, why))
+	case alertOnly:
+		c.scope.alertBroke.Store(true)
+	default:
+		c.scope.fail(c.server, broken)
 	}
-	return broken
 }

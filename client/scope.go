@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // cancelTimeout is how long Coflow tries to cancel after a failure. A coflow that is not cancelled expires.
@@ -36,11 +38,11 @@ func UntilDelivered() CoflowOption { return CoflowOption{func(*Registration) {}}
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
 //
-// When job returns nil and no connection is known to have broken, Coflow half-closes the sockets that are still open, discards
-// what their servers still send, and waits until those have closed too. Then it seals the coflow, and waits until it has
-// Succeeded. If job fails, a connection breaks or ctx ends, it cancels the coflow, also one that is still queued. It then resets
-// every socket on which the job has not called CloseWrite, even those that the job has closed. A job that makes several
-// connections must call CloseWrite on each whose server waits for its end: see Conn.
+// The job ends each connection with CloseWrite: see Conn. When it returns nil and no connection is known to have broken, Coflow
+// discards what the servers of open sockets still send, and waits until those have closed. Then it seals the coflow, and
+// waits for its end. The seal gives the receivers' word if the agents saw every byte read and the job has read no server's
+// end, or else only after ConfirmReceived. If job fails, a connection breaks or ctx ends, Coflow resets the open sockets and
+// cancels the coflow, also one that is still queued.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
@@ -55,13 +57,12 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err != nil {
 		return cf, err
 	}
-	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}, unjudged: map[*Conn]struct{}{}, questions: make(chan struct{}, maxQuestions)}
+	s := &Scope{client: c, ticket: cf.Ticket, open: map[*Conn]struct{}{}, unjudged: map[*Conn]struct{}{}}
 	var stop context.CancelFunc
 	s.ctx, stop = context.WithCancel(ctx)
 	defer stop()
-	s.job, s.endJob = context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, s.abandon)()
-	go s.watchServers()
+	go s.spareHalfClosed()
 	completed := false
 	defer func() { // also after a panic
 		if !completed {
@@ -86,8 +87,8 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if errors.Is(err, ErrConflict) { // Another caller with this name has sealed it, and the registration covers this host.
 		ended, err = c.Wait(ctx, cf.ID)
 	}
-	if ended.State == Unverified && seal.AcceptBroken { // That caller may not have said the same.
-		err = nil
+	if ended.State == Unverified {
+		err = s.explainUnverified(ended)
 	}
 	completed = err == nil
 	return cmp.Or(ended, cf), err
@@ -114,11 +115,6 @@ func (c *Client) registerOrWithdraw(ctx context.Context, r Registration) (Coflow
 	return cf, err
 }
 
-// maxWithheld bounds the connections that a job has closed, and whose clean ends wait for it to return.
-const maxWithheld = 4096
-
-var errSucceeded = errors.New("the job has returned nil")
-
 // A Scope makes the connections of one call of Client.Coflow. It is safe for concurrent use.
 type Scope struct {
 	client   *Client
@@ -127,52 +123,65 @@ type Scope struct {
 	dials    sync.WaitGroup
 	watchers sync.WaitGroup // one for each connection, until the agent has said how it ended
 
-	job          context.Context // ends with the job, and with errSucceeded if that has gone well
-	endJob       context.CancelCauseFunc
-	withheld     atomic.Int64
-	questions    chan struct{} // one for each that the agent has yet to answer
-	sawBreak     atomic.Bool   // A connection has broken, though the agent may not have said why yet.
-	inReview     atomic.Bool
-	acceptBroken atomic.Bool
-	received     atomic.Bool
+	acceptBroken  atomic.Bool
+	received      atomic.Bool
+	libraryHadEnd atomic.Bool // A library has read a server's end.
+	alertBroke    atomic.Bool // A library's connection has broken with only TLS's closing message unanswered.
 
 	mu       sync.Mutex
 	open     map[*Conn]struct{} // those that the job has not closed
 	unjudged map[*Conn]struct{} // those of which the agent has yet to say how they ended
-	made     int                // The job has been given so many connections.
 	returned bool               // The job has returned nil.
+	ended    bool               // Its connections have been ended or reset.
 	failure  error              // of the first connection that broke
-	standoff error              // The job may take that stream for sent, so AcceptBroken does not excuse it.
+	unended  error              // The job may take that stream for sent, so AcceptBroken does not excuse its reset.
+	hadEnd   string             // a server whose end the job may have read
 }
 
 func (s *Scope) fail(server string, why error) {
-	s.sawBreak.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failure == nil {
-		s.failure = fmt.Errorf("the connection to %s broke: %w", server, why)
-	}
+	s.failure = cmp.Or(s.failure, brokenError(server, why))
 }
 
-// failHere records this end's own reason why a connection has broken, if there is one.
-func (s *Scope) failHere(conn *Conn, why error) {
-	if why != nil {
-		s.fail(conn.server, &TunnelError{Code: "client_failed", Message: why.Error()})
-	}
+func brokenError(server string, why error) error {
+	return fmt.Errorf("the connection to %s broke: %w", server, why)
 }
 
-// AcceptBroken says that the job has its answers, or retries what breaks. Connections that have broken, or break
-// later, then fail neither the call nor the coflow, but leave it Unverified. A job that puts TLS on top of Connect needs this or
-// ConfirmReceived if its server hangs up first: TLS's closing message to a peer that has gone cannot be told from a lost upload.
-// With several connections, it must call this before it ends the first.
+// failHere records this end's own reason why a connection has broken, and returns it as the job would see it.
+func (s *Scope) failHere(conn *Conn, why error, unnoticed bool) error {
+	err := brokenError(conn.server, &TunnelError{Code: "client_failed", Message: why.Error()})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if unnoticed {
+		s.unended = cmp.Or(s.unended, err)
+	}
+	s.failure = cmp.Or(s.failure, err)
+	return err
+}
+
+// noteServersEnd withholds the receivers' word, since only the job can tell a whole answer from one that was cut short.
+func (s *Scope) noteServersEnd(conn *Conn) {
+	if conn.library {
+		s.libraryHadEnd.Store(true)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hadEnd = conn.server
+}
+
+// AcceptBroken says that the job checks its answers, or retries what breaks. Connections that have broken, or break later,
+// then fail neither the call nor the coflow, but leave it Unverified. So does a server's end that the job has read. It does
+// not excuse a request that has had no answer, and that the job has neither ended nor given up.
 //
-// It is off until called, because the call can then succeed although bytes were lost. How many failures it spares was not
-// measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
+// It is off until called, because the call can then succeed although bytes were lost.
 func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
 
 // ConfirmReceived passes on the word of the job's receivers that they have all their bytes: each upload has been answered,
-// and each download read to its end. The coflow is then Complete even if connections have broken, or could not be observed.
-// It includes AcceptBroken, and is off until called because nothing checks it. See journal/decisions/when-a-client-gives-its-word.md.
+// and each download read and found whole. The coflow is then Complete however its connections have ended.
+// A job needs it if it reads to a server's end, or puts TLS on top of Connect: TLS's closing message to a server that has hung
+// up looks like a lost upload. It includes AcceptBroken, and is off until called because nothing checks it.
 func (s *Scope) ConfirmReceived() {
 	s.AcceptBroken()
 	s.received.Store(true)
@@ -182,20 +191,38 @@ func (s *Scope) ConfirmReceived() {
 func (s *Scope) giveWord(seal *Seal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seal.AcceptBroken = s.acceptBroken.Load()
-	seal.Received = s.failure == nil || s.received.Load()
+	seal.AcceptBroken = s.acceptBroken.Load() || s.alertBroke.Load()
+	seal.Received = s.received.Load() || s.failure == nil && s.hadEnd == "" && !s.doubtsLibrary()
 	return s.unexcused()
 }
 
+func (s *Scope) doubtsLibrary() bool { return s.libraryHadEnd.Load() || s.alertBroke.Load() }
+
 // unexcused is called with the lock held.
 func (s *Scope) unexcused() error {
-	if s.standoff != nil && !s.received.Load() {
-		return s.standoff
+	if s.unended != nil && !s.received.Load() {
+		return s.unended
 	}
 	if s.failure == nil || s.acceptBroken.Load() {
 		return nil
 	}
 	return fmt.Errorf("%w; a job that has all its answers, as after an exchange in TLS, says so with ConfirmReceived", s.failure)
+}
+
+// explainUnverified returns nil if that ending is a success for this job, whatever other callers with its name have said.
+func (s *Scope) explainUnverified(cf Coflow) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.acceptBroken.Load():
+		return nil
+	case s.hadEnd != "":
+		return fmt.Errorf("the answer from %s may be cut short, since a server that fails closes like one that has finished: "+
+			"check the answer, and call ConfirmReceived: %w", s.hadEnd, &EndedError{cf})
+	case s.doubtsLibrary(), cf.Succeeded():
+		return nil
+	}
+	return &EndedError{cf}
 }
 
 func (s *Scope) forget(conn *Conn) {
@@ -204,77 +231,74 @@ func (s *Scope) forget(conn *Conn) {
 	delete(s.open, conn)
 }
 
-// finish ends every connection cleanly, unless a failure is known by then, and waits until their servers have too.
+func (s *Scope) listed(conns map[*Conn]struct{}) []*Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(conns))
+}
+
+// spareHalfClosed runs for as long as the call, and stops the keep-alives of sockets whose servers have closed.
+func (s *Scope) spareHalfClosed() {
+	for clock.Pause(s.ctx, time.Second) {
+		for _, conn := range s.listed(s.open) {
+			control(conn.TCPConn, stopKeepAliveAfterEnd)
+		}
+	}
+}
+
+// finish ends the connections that are left, unless a failure is known by then, and waits until their servers have too.
 func (s *Scope) finish() error {
 	s.mu.Lock()
 	s.returned = true
 	s.mu.Unlock()
 	s.dials.Wait() // A library may have begun a connection that it then had no use for.
-	err := s.review()
-	if err == nil {
-		err = s.succeed()
-	}
+	s.review()
+	err := s.endOpen()
 	if err == nil {
 		s.watchers.Wait()
 	}
 	return cmp.Or(s.ctx.Err(), err) // A job may return nil because its context has ended.
 }
 
-var errUnended = errors.New("may have been given up, and its server was not seen to close: call CloseWrite on each that is whole, and SetLinger(0) on one that is not")
-
-// review finds the failures that this process can know of before its agent tells them.
-func (s *Scope) review() error {
-	s.inReview.Store(true)
-	s.mu.Lock()
-	conns, several := slices.Collect(maps.Keys(s.unjudged)), s.made > 1
-	s.mu.Unlock()
-	var unended error
+// review finds the failures that this process can know of before its agent tells them, and resets what the job has not ended.
+func (s *Scope) review() {
 	deadline := time.Now().Add(writePatience)
-	for _, conn := range conns {
+	for _, conn := range s.listed(s.unjudged) {
 		conn.awaitWrites(deadline)
 		if conn.isResetByPeer() {
 			<-conn.judged // The agent knows why.
-		} else if why := conn.whyGivenUp(); why != nil {
-			s.failHere(conn, why)
-		} else if !several || unended != nil || !conn.mayBeGivenUp() { // Returning nil does not say which of several tries has succeeded.
-			continue
-		} else if conn.library && conn.giveUp() { // The job cannot reach it, and so may excuse it.
-			s.failHere(conn, errors.New("its last read has timed out"))
-		} else if s.received.Load() && conn.readTheEnd.Load() && conn.giveUp() {
-			s.failHere(conn, errUnended)
-		} else {
-			unended = fmt.Errorf("the connection to %s %w", conn.server, errUnended)
+		} else if why := conn.whyNoEnd(); why != nil && !conn.closed.Swap(true) {
+			_ = conn.refuseEnd(conn.TCPConn, why)
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return cmp.Or(s.unexcused(), unended)
 }
 
-// succeed is the one place where a job's success lets ends go.
-func (s *Scope) succeed() error {
+// endOpen takes the open connections from the job, and ends those that its libraries have kept for later.
+func (s *Scope) endOpen() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.endJob(cmp.Or(s.unexcused(), errSucceeded))
-	if why := context.Cause(s.job); why != errSucceeded {
-		return why
+	if err := cmp.Or(s.ctx.Err(), s.unexcused()); err != nil {
+		return err
 	}
+	s.ended = true
 	for conn := range s.open {
 		if conn.closed.Swap(true) {
 			continue
 		}
-		if kept, err := conn.takeFromJob(); err == nil { // Otherwise it is reset, which the agent tells.
-			s.watchers.Go(func() { conn.finishLeftOpen(kept) })
+		if conn.isResetByPeer() {
+			_ = conn.reset(conn.TCPConn)
+		} else if kept, err := conn.takeFromJob(); err == nil { // Otherwise it is reset, which the agent tells.
+			s.watchers.Go(func() { conn.finish(kept, unbounded) })
 		}
 	}
 	return nil
 }
 
-// abandon resets the connections that have not ended, so that no server mistakes part of a stream for the whole.
+// abandon resets the connections that are open, so that no server mistakes part of a stream for the whole.
 func (s *Scope) abandon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.endJob(nil)
+	s.ended = true
 	for conn := range s.open {
 		_ = conn.reset(conn.TCPConn)
 	}

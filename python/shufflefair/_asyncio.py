@@ -1,6 +1,8 @@
 """Tells a stream how its asyncio transport ends.
 
 A transport closes its socket later, in a callback that looks the same after a success, a failure and an abort.
+The task that closes it may not be the one that has failed, and asyncio itself closes it when the server half-closes.
+So only `write_eof` ends its stream, or under TLS, which has none, the program's `close`.
 """
 
 from __future__ import annotations
@@ -12,11 +14,14 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from ._failure import current_failure
-from ._stream import State, Stream
+from ._stream import State, Stream, current_failure
 
 TRANSPORT = "shufflefair.transport"  # the key of `get_extra_info` that gives a watched transport, also from above TLS
 STREAM = "shufflefair.stream"  # and the one that gives its stream
+NO_EOF = (
+    "it was reset, since its transport was closed before it was ended: "
+    "call write_eof() on each writer that is whole, or confirm_received() once all answers are in"
+)
 
 
 def watch_loops() -> None:
@@ -47,11 +52,21 @@ def watch_transport(stream: Stream, descriptor: int) -> None:
 
 
 def _watch(stream: Stream, transport: Any) -> None:
+    is_ended = False
+
     def end() -> None:
-        # The task that closes it may not be the one that has failed. So only the block's success ends the stream.
-        if stream.state is State.OPEN:
+        nonlocal is_ended
+        stream.reset_if_failing(current_failure())
+        is_ended = True
+        drop_buffer()
+
+    def close() -> None:
+        if not is_ended:
             stream.reset_if_failing(current_failure())
-            stream.hold()
+            stream.refuse_end(NO_EOF, unnoticed=not stream.answered)
+        drop_buffer()
+
+    def drop_buffer() -> None:
         if stream.state is State.RESET and transport.get_write_buffer_size():
             transport.abort()  # Sending those bytes would fail, and hide the job's own exception.
 
@@ -59,17 +74,51 @@ def _watch(stream: Stream, transport: Any) -> None:
         if stream.state is State.OPEN or transport.get_write_buffer_size():
             stream.reset("" if error else "it was reset, since its transport was aborted")
 
-    def watch_tls(protocol: object) -> None:
-        _precede(protocol, "_start_shutdown", end)  # It sends TLS's closing message.
+    def watch_protocol(protocol: Any) -> None:
+        if above_tls := getattr(protocol, "_app_transport", None):
+            stream.has_tls, protocol = True, protocol._app_protocol
+            _precede(above_tls, "close", end)
+        reader = getattr(protocol, "_stream_reader", None)
+        if reader is None:  # No read of the socket shows TLS's closing message, so the program may have had that.
+            stream.reads_ahead, stream.read_the_end = False, stream.read_the_end or stream.has_tls
+        elif not stream.reads_ahead:
+            _watch_reader(stream, reader)
 
     stream.buffers.append(transport.get_write_buffer_size)
-    _precede(transport, "close", end)
+    _precede(transport, "close", close)
     _precede(transport, "write_eof", end)
     _precede(transport, "_force_close", abort)
-    _precede(transport, "set_protocol", watch_tls)
-    watch_tls(transport.get_protocol())
+    _precede(transport, "set_protocol", watch_protocol)
+    watch_protocol(transport.get_protocol())
     transport._extra.update({TRANSPORT: transport, STREAM: stream})
     _watch_finalizers(sys.modules["asyncio"].StreamWriter)
+
+
+def _watch_reader(stream: Stream, reader: Any) -> None:
+    """A transport reads the server's end as soon as that comes. What counts is whether the program's reads get so far."""
+    read, at_eof = reader.read, reader.at_eof
+
+    async def read_noting_end(n: int = -1) -> Any:
+        data = await read(n)
+        stream.read_the_end |= n < 0 or (n > 0 and not data)
+        return data
+
+    async def read_whole(read_some: Any, *args: Any, **settings: Any) -> Any:
+        try:
+            return await read_some(*args, **settings)
+        except EOFError:
+            stream.read_the_end = True
+            raise
+
+    def at_eof_noting_end() -> bool:
+        is_over: bool = at_eof()
+        stream.read_the_end |= is_over
+        return is_over
+
+    stream.reads_ahead = True
+    reader.read, reader.at_eof = read_noting_end, at_eof_noting_end
+    reader.readuntil = functools.partial(read_whole, reader.readuntil)  # `readline` and iteration come here too.
+    reader.readexactly = functools.partial(read_whole, reader.readexactly)
 
 
 @functools.cache
@@ -82,8 +131,6 @@ def _watch_finalizers(writers: Any) -> None:
             if transport is None:
                 usual(writer)
             elif not transport.is_closing() and not transport._loop.is_closed():
-                stream = transport.get_extra_info(STREAM)
-                stream.dropped = stream.state is State.OPEN
                 transport.close()
 
         writers.__del__ = finalize

@@ -3,7 +3,6 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
-import random
 import secrets
 import socket
 import threading
@@ -11,17 +10,14 @@ import uuid
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
-from . import _kernel
 from ._agent import ANSWER_TIMEOUT, Agent, BrokenAtOnce, Deadline, Error, persist
-from ._connection import Connection, LeftBehind
+from ._connection import Connection, LeftBehind, Spare
 from ._token import read_token, token_in
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
 CANCEL_PATIENCE = 5.0
 # A block with a timeout waits only this long for that, and leaves the rest to a thread.
 CLEAN_UP_GRACE = 1.0
-# This bounds the sockets that a program has closed, and whose clean ends wait for the end of the block.
-MAX_WITHHELD = 4096
 WATCH_PERIOD = 1.0
 
 
@@ -155,7 +151,8 @@ class Coflow:
         self._failure: Error | None = None  # of a connection
         self._ended = threading.Event()
         self._watcher: threading.Thread | None = None
-        self._had_standoff = False
+        self._had_spare = False
+        self._had_end = ""  # a server whose end the job may have read
         self._acknowledge: Callable[[], None] | None = None
         self._accept_broken = False
         self._received = False
@@ -192,8 +189,6 @@ class Coflow:
         deadline = Deadline(timeout)
         self._check_open()
         self._forget_finished()
-        if self._had_standoff:  # Each further connection could cost as long a wait.
-            self._raise_unless_excused()
         request = {"ticket": self._ticket, "host": host, "port": port, "once": True}
         connection = persist(functools.partial(self._open, request, deadline), deadline)
         s = connection.first_socket()
@@ -204,34 +199,14 @@ class Coflow:
             self._check_open()
             self._connections.append(connection)
             if self._watcher is None:
-                self._watcher = threading.Thread(target=self._watch_servers, name="shufflefair-watch", daemon=True)
+                self._watcher = threading.Thread(target=self._spare_half_closed, name="shufflefair-watch", daemon=True)
                 self._watcher.start()
         return s
 
-    def _watch_servers(self) -> None:
+    def _spare_half_closed(self) -> None:
         while not self._ended.wait(WATCH_PERIOD):
-            by_server: dict[str, list[Connection]] = {}
             for connection in self._connections.copy():  # A fork must not find the lock taken.
                 connection.stop_keep_alive_after_end()
-                by_server.setdefault(connection.target, []).append(connection)
-            for connections in by_server.values():
-                self._end_standoff(connections)
-
-    def _end_standoff(self, connections: list[Connection]) -> None:
-        """Resets the connections for whose ends a server waits, while it ignores one that the job has open."""
-        held = [c for c in connections if c.withheld]
-        in_use = held and [c for c in connections if c.is_in_use()]  # A writer that has been closed may still be flushing.
-        if not in_use:
-            return
-        waiting = random.SystemRandom().choice(in_use)
-        if held == [waiting] or not waiting.view_server(Deadline(None)).get("ignoring"):
-            return
-        for connection in held:
-            if connection is not waiting and connection.view_server(Deadline(None)).get("idle"):
-                with self._lock:
-                    if connection.withheld and not self._ended.is_set():
-                        self._note(connection.free_worker())
-                        self._had_standoff = True
 
     def _open(self, request: dict[str, Any], deadline: Deadline) -> Connection:
         try:
@@ -241,26 +216,33 @@ class Coflow:
             raise
 
     def accept_broken(self) -> None:
-        """Says that the job has its answers, or has retried what broke.
+        """Says that the job checks its answers, or has retried what broke.
 
         Connections that have broken, or break later, then fail neither the block nor the coflow, but leave it `unverified`.
+        So does a server's end that the job has read.
         """
-        # This is off until called, because the block can then succeed although bytes were lost. How many
-        # failures it spares was not measured. See journal/bugs/clients/https-failed-after-a-whole-exchange.md.
+        # This is off until called, because the block can then succeed although bytes were lost.
         self._accept_broken = True
 
     def confirm_received(self) -> None:
-        """Passes on the receivers' word that they have all their bytes: each upload has been answered, and each download read.
+        """Passes on the receivers' word that they have everything: each upload has been answered, and each download found whole.
 
-        The coflow is then complete even if connections have broken, or could not be observed. A job that speaks TLS needs
-        this or `accept_broken`, which it includes: TLS's closing message to a peer that has closed looks like a lost upload.
+        The coflow is then complete however its connections have ended. A job needs this if it reads to a server's end, since
+        a server that fails closes like one that has finished. So does one that speaks TLS, whose closing message to a peer
+        that has closed looks like a lost upload. It includes `accept_broken`.
         """
         # This is off until called, because nothing checks it. See journal/decisions/when-a-client-gives-its-word.md.
         self._received = self._accept_broken = True
 
     def _note(self, error: Error) -> None:
-        if self._failure is None or isinstance(error, LeftBehind):
+        if isinstance(error, Spare):
+            self._had_spare = True
+        elif self._failure is None or isinstance(error, LeftBehind):
             self._failure = error
+
+    def _note_end(self, connection: Connection) -> None:
+        if connection.read_the_end:
+            self._had_end = connection.target
 
     def _raise_unless_excused(self) -> None:
         excused = self._received if isinstance(self._failure, LeftBehind) else self._accept_broken
@@ -279,13 +261,9 @@ class Coflow:
                     if connection.is_over():
                         self._connections.remove(connection)
                         connection.finish(Deadline(None))
+                        self._note_end(connection)
                 except Error as error:
                     self._note(error)
-            withheld = sum(c.withheld for c in self._connections)
-            _kernel.allow_files(4 * withheld)  # Each holds two, and they take at most half.
-            if withheld >= MAX_WITHHELD:
-                advice = "call shutdown(SHUT_WR), or asyncio's write_eof(), on each that is whole"
-                raise Error("agent_full", f"{MAX_WITHHELD} closed sockets wait for the end of the block: {advice}")
 
     def _end(self) -> list[Connection]:
         with self._lock:
@@ -295,9 +273,7 @@ class Coflow:
     def _finish(self, deadline: Deadline) -> None:
         connections = self._end()
         self._raise_unless_excused()
-        descriptors = functools.cache(_kernel.descriptors)
-        self._each(connections, lambda connection: connection.check(deadline, descriptors))
-        self._each(connections, Connection.send_end)  # No server gets an end from a block that is known to fail.
+        self._each(connections, lambda connection: connection.check(deadline))
         self._each(connections, lambda connection: connection.finish(deadline))
         self._seal_and_wait(deadline)
 
@@ -306,6 +282,7 @@ class Coflow:
             try:
                 if not connection.is_finished:
                     step(connection)
+                    self._note_end(connection)
             except Error as error:
                 self._note(error)
             self._raise_unless_excused()
@@ -315,8 +292,8 @@ class Coflow:
             "id": self._id,
             "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
             "caller": self._caller,
-            "received": self._received or self._failure is None,
-            "accept_broken": self._accept_broken,
+            "received": self._received or not (self._failure or self._had_end or self._had_spare),
+            "accept_broken": self._accept_broken or self._had_spare,
         }
         try:
             self._client._call("/v1/seal", seal, deadline)
@@ -329,6 +306,9 @@ class Coflow:
             except TimeoutError as error:
                 raise TimeoutError(f"gave up waiting: coflow {self._name} is sealed, and its end is not known yet") from error
             self.state, self.reason = found["state"], found["reason"]
+            if self.state == "unverified" and self._had_end and not self._accept_broken:
+                why = "a server that fails closes like one that has finished: check the answer, and call confirm_received()"
+                raise Error("unverified", f"the answer from {self._had_end} may be cut short, since {why}")
             if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
                 self.delivered_is_lower_bound, self.delivered_in_doubt = found["service_is_lower_bound"], found.get("service_in_doubt", "")
                 self.delivered_bytes = None if self.delivered_in_doubt else found["service_bytes"]

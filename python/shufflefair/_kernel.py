@@ -20,6 +20,8 @@ CLEAN = struct.pack("ii", 0, 0)
 
 KEEP_ALIVE_SECONDS = 15
 CLOSE_WAIT = 8  # In this state of Linux, only the peer has ended its stream.
+ENDED_BY_PEER = (6, 7, CLOSE_WAIT, 9, 11)  # So it has in TIME_WAIT, CLOSE, LAST_ACK and CLOSING, or has reset it.
+SO_MEMINFO = 55  # Its first number is the memory of what waits to be read. The peer's end has some until a read takes it.
 TCP_INQ = 36  # With this option of Linux, a read tells how much is left. The peer's end counts as a byte for ever.
 
 
@@ -66,6 +68,15 @@ def was_reset(s: socket.socket) -> bool:
     return bool(data) or not any(any(left) for _, _, left in notes)
 
 
+def has_taken_end(s: socket.socket) -> bool:
+    """Reports whether a read through any descriptor may have come to the peer's end."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            has_ended = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] in ENDED_BY_PEER
+            return has_ended and not s.getsockopt(socket.SOL_SOCKET, SO_MEMINFO)
+    return True
+
+
 def can_send(s: socket.socket) -> bool:
     """Reports whether a socket is neither broken nor shut down, through whichever of its descriptors."""
     if not is_connected(s):  # A send would use up the error, and the program's next read would find a clean end.
@@ -84,14 +95,6 @@ def is_connected(s: socket.socket) -> bool:
     except OSError:
         return False
     return True
-
-
-def allow_files(count: int) -> None:
-    """Raises this process's soft limit on files to that many, as far as it may."""
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= soft < count:
-        with contextlib.suppress(OSError, ValueError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (count if hard < 0 else min(count, hard), hard))
 
 
 def has_unread(s: socket.socket) -> bool:

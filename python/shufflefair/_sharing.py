@@ -25,19 +25,23 @@ class Sharing:
         self._earlier_reaped = _kernel.reaped()
         _by_inode[self.inode] = self
 
+    @property
+    def was_forked(self) -> bool:
+        return _forks > self._earlier_forks
+
     def has_descriptor(self, descriptor: int) -> bool:
         try:
             return os.fstat(descriptor).st_ino == self.inode
         except OSError:
             return False
 
-    def may_have_other_users(self) -> bool:
-        """Is asked once the program has closed its sockets."""
+    def may_have_other_users(self, ours: int = 1) -> bool:
+        """Is asked once the program has closed its sockets. The block and their files still have so many descriptors."""
         try:
             return bool(
                 self.sent_away
-                or (self.handed_out and _kernel.descriptors()[self.inode] > 1)
-                or ((self.handed_out or _forks > self._earlier_forks) and self._may_be_inherited())
+                or (self.handed_out and _kernel.descriptors()[self.inode] > ours)
+                or ((self.handed_out or self.was_forked) and self._may_be_inherited())
             )
         except OSError:
             return True

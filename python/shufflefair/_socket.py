@@ -6,6 +6,7 @@ import contextlib
 import functools
 import io
 import os
+import queue
 import socket
 import struct
 import threading
@@ -15,8 +16,7 @@ from multiprocessing import reduction
 from typing import TYPE_CHECKING, Any, ClassVar, cast
 
 from ._asyncio import watch_loops, watch_transport
-from ._failure import current_failure
-from ._stream import Heard, State, Stream
+from ._stream import State, Stream, current_failure
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -80,7 +80,7 @@ class Watched(socket.socket):
     @contextlib.contextmanager
     def _writing(self, rest: object) -> Iterator[None]:
         if rest is not None:
-            self._stream.heard = Heard.NOTHING
+            self._stream.answered = False
         self._stream.writers.append(threading.get_ident())
         try:
             yield
@@ -92,7 +92,7 @@ class Watched(socket.socket):
             self._stream.writers.remove(threading.get_ident())
 
     def _send_some(self, send: Callable[..., int], size: int, *args: Any) -> int:
-        self._stream.heard = Heard.NOTHING
+        self._stream.answered = False
         self._stream.unsent.add(REST_OF_SEND)
         try:
             sent = send(*args)
@@ -165,10 +165,11 @@ class Watched(socket.socket):
     def close(self) -> None:
         if self.is_open:
             error = current_failure()
+            # If the program had closed it already, a file that only reads cuts nothing short.
             if not self._closed or self._later_files or self._stream.sharing.handed_out:
+                # urllib3 closes a spare connection while it handles its pool's refusal. A job's own queue looks the same.
+                self._stream.spare |= self._stream.undecided and self._stream.answered and isinstance(error, queue.Full)
                 self._stream.reset_if_failing(error)
-            elif error is not None:  # The program had closed it already, and a file that only reads cuts nothing short.
-                self._stream.has_parts = True
             self._later_files = list(self.files)
             self.is_closing = True
             try:
@@ -218,8 +219,8 @@ class Socket(Watched):
         self._stream.read_the_end |= is_short and bool(flags & socket.MSG_WAITALL)
 
     def _read_unseen(self, name: str, *args: Any, **settings: Any) -> Any:
-        """These rarer calls count as having read the end."""
-        self._stream.read_the_end = True
+        """Only the kernel is asked what these rarer calls have read."""
+        self._stream.reads_unseen = True
         return getattr(super(), name)(*args, **settings)
 
     recvfrom = functools.partialmethod(_read_unseen, "recvfrom")
@@ -236,7 +237,6 @@ class Socket(Watched):
 
     def dup(self) -> Socket:
         os.fstat(socket.socket.fileno(self))  # A closed socket has no duplicate.
-        self._stream.has_parts = True
         copy = Socket(self._stream, self._family)
         copy.settimeout(self.gettimeout())
         return copy
@@ -293,7 +293,6 @@ class FileEnd:
         if (error := current_failure()) is not self._earlier_error:
             self._stream.reset_if_failing(error)
         if self._socket._closed:
-            self._stream.has_parts = True
             self._stream.dropped |= self.wrapped
         self._socket._decref_socketios()  # type: ignore[attr-defined]
 

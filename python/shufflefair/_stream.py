@@ -1,14 +1,12 @@
 """How the bytes that a program sends on one connection end.
 
 A server must never take part of a stream for the whole. So every socket is set to be reset when it is closed, which
-holds also if the process is killed, and the block keeps a descriptor of its own. It ends the stream cleanly only if it
-knows of no failure, and the program
+holds also if the process is killed, and the block keeps a descriptor of its own. It ends the stream cleanly only when
+the program shuts the socket down, or closes the last of its descriptors, with no failure in sight. Anything else is a
+reset. Either goes out at once, and none waits for the block.
 
-- has shut the socket down or closed it; or
-- has read a whole answer from a server that has then closed, as its agent has seen, and so reads no end.
-
-The block closes no descriptor but its own, and reads only what nobody else can.
-See journal/decisions/a-python-block-does-not-guess.md.
+The block closes no descriptor but its own, and reads only what nobody else can. A stream's lock is taken after its block's.
+See journal/decisions/no-end-is-held-or-guessed.md.
 """
 
 from __future__ import annotations
@@ -17,12 +15,12 @@ import contextlib
 import enum
 import os
 import socket
+import sys
 import threading
 import time
 from collections.abc import Callable
 
 from . import _kernel
-from ._failure import current_failure
 from ._sharing import Sharing
 
 # A stream's end waits for another thread's write to return, and becomes a reset after this long.
@@ -30,20 +28,29 @@ WRITE_PATIENCE = 1.0
 # So many bytes that nobody can read are dropped, to let an upload finish. TLS's tickets and closing message fit.
 MAX_DISCARDED = 1 << 16
 
+LEFT_BEHIND = (
+    "it was reset, since its descriptor or its file was handed out, and the block cannot tell whether all was sent: "
+    "close what took it within the socket's own `with`, or flush that and call the socket's shutdown(socket.SHUT_WR)"
+)
+LEFT_OPEN = (
+    "it was reset, since it was left open and may have been given up: "
+    "close each socket that is whole, after its files, as in `with c.connect(host, port) as s: s.sendall(part)`"
+)
+STILL_SHARED = (
+    "it was reset, since it was closed while a copy or another process may still write to it: "
+    "wait for those, and then call its shutdown(socket.SHUT_WR) before you close it"
+)
+
+
+def current_failure() -> BaseException | None:
+    """Returns the exception that the calling thread is raising or handling."""
+    return sys.exc_info()[1]
+
 
 class State(enum.Enum):
     OPEN = enum.auto()
-    HELD = enum.auto()  # The program has closed it in good order, and the end waits for the block's success.
     WHOLE = enum.auto()  # The end has been sent.
     RESET = enum.auto()
-
-
-class Heard(enum.Enum):
-    """What the program has read since it began its last write."""
-
-    NOTHING = enum.auto()
-    ANSWER = enum.auto()
-    ANSWER_AND_END = enum.auto()
 
 
 class Stream:
@@ -53,10 +60,15 @@ class Stream:
         self.kept = kept
         self.sharing = Sharing(kept)
         self.state = State.OPEN
-        self.heard = Heard.NOTHING
+        self.answered = False  # The program has read something since it began its last write.
         self.read_the_end = False
+        self.reads_ahead = False  # A buffer reads for the program, and sets `read_the_end` when that comes to it.
+        self.reads_unseen = False
+        self._took_end_in_sight = False
+        self._left_to_a_reader = False  # Whoever was given the descriptor has outlasted the program's close.
         self.why_reset = ""
-        self.has_parts = False  # It has duplicates or files, so one close does not show that all have succeeded.
+        self.unnoticed = False  # It was reset although the program may take it for sent.
+        self.spare = False  # It was reset as a connection for which a library's pool had no room.
         self.dropped = False  # What closes it may be a finalizer, which does not speak for the program.
         self.abortive = False  # The program has asked that a close should reset it.
         self.has_tls = False
@@ -71,14 +83,22 @@ class Stream:
 
     @property
     def undecided(self) -> bool:
-        return self.state in (State.OPEN, State.HELD)
+        return self.state is State.OPEN
 
     def note_read(self, count: int) -> None:
-        self.read_the_end |= not count
-        if count:
-            self.heard = Heard.ANSWER
-        elif self.heard is Heard.ANSWER:
-            self.heard = Heard.ANSWER_AND_END
+        self.answered |= count > 0
+        self.read_the_end |= not count and not self.reads_ahead
+        if self._has_unseen_readers():
+            self._took_end_in_sight = not count or _kernel.has_taken_end(self.kept)
+
+    def _has_unseen_readers(self) -> bool:
+        return self.reads_unseen or self.sharing.handed_out or self.sharing.was_forked
+
+    def may_have_read_the_end(self) -> bool:
+        """Is asked once the agent has seen all bytes read. The kernel shows whether anybody has taken the server's end."""
+        if self.read_the_end or not self._has_unseen_readers() or self._took_end_in_sight:
+            return self.read_the_end
+        return _kernel.has_taken_end(self.kept) or self._left_to_a_reader
 
     def reset(self, why: str = "") -> None:
         """A forked process only closes its own descriptor."""
@@ -88,6 +108,12 @@ class Stream:
             if os.getpid() == self._owner and self.kept.fileno() >= 0:
                 _kernel.disconnect(self.kept)
             self.kept.close()
+
+    def refuse_end(self, why: str, *, unnoticed: bool = True) -> None:
+        """Resets a stream that the program has not ended, and that it has no reason to take for broken."""
+        if self.undecided:
+            self.unnoticed = unnoticed
+            self.reset(why)
 
     def reset_if_failing(self, error: BaseException | None) -> None:
         """Is given the exception, if any, under which the program is ending the stream."""
@@ -101,11 +127,6 @@ class Stream:
         if self.undecided and (self.writers or self.unsent or any(size() for size in self.buffers)):
             self.reset("it was reset, since its last write was cut short")
 
-    def hold(self) -> None:
-        with self._lock:
-            if self.state is State.OPEN and not self.dropped:
-                self.state = State.HELD
-
     def close(self) -> None:
         """The program's last socket has been closed in good order."""
         if os.getpid() != self._owner:
@@ -114,13 +135,13 @@ class Stream:
             self.reset()
         self.reset_if_cut_short()
         with self._lock:
-            if self.state in (State.HELD, State.RESET):
+            if self.state is State.RESET:
                 return
             is_shared = self.sharing.may_have_other_users()
-            if self.state is State.OPEN and (is_shared or self.has_parts or self.dropped):
-                self.hold()
+            if self.undecided and (is_shared or self.dropped) and _kernel.can_send(self.kept):
+                self.refuse_end(LEFT_OPEN if self.dropped else STILL_SHARED)
             elif is_shared:
-                self.left_to_tcp = True
+                self.left_to_tcp, self._left_to_a_reader = True, self.sharing.handed_out
             elif self.has_tls:  # Its session tickets are often unread, which must not cost the upload.
                 self.send_end()
             else:

@@ -319,6 +319,8 @@ class Endings(unittest.TestCase):
             if cancel:
                 sending.cancel()
             await asyncio.wait([sending])
+            if by_transport:
+                target.write_eof()
             target.close()
             go_on.put(True)
 
@@ -348,12 +350,21 @@ class Endings(unittest.TestCase):
 
     def test_a_forked_worker_does_not_hold_the_block_up(self):
         """A pool that starts while a socket is open inherits it. ProcessPoolExecutor starts at its first task."""
+
+        def upload(shuts_down):
+            with self.client.coflow(timeout=10) as c, self.reach(c) as s:
+                pool = multiprocessing.get_context("fork").Pool(1)
+                self.addCleanup(pool.terminate)
+                s.sendall(pool.apply(bytes, (5,)))
+                if shuts_down:
+                    s.shutdown(socket.SHUT_WR)
+            return c.state
+
         outcomes = self.serve(read_to_the_end)
-        with self.client.coflow(timeout=10) as c, c.connect("h1", PORT) as s:
-            pool = multiprocessing.get_context("fork").Pool(1)
-            self.addCleanup(pool.terminate)
-            s.sendall(pool.apply(bytes, (5,)))
-        self.assertEqual(outcomes.get(timeout=10), "a clean end after 5 bytes")
+        self.assertEqual((upload(shuts_down=True), outcomes.get(timeout=10)), ("complete", "a clean end after 5 bytes"))
+        with self.assertRaisesRegex(shufflefair.Error, "another process.*shutdown"):
+            upload(shuts_down=False)
+        self.assertEqual(outcomes.get(timeout=10), "reset")
 
     def test_giving_up_in_the_queue_leaves_no_coflow(self):
         with self.client.coflow("ahead"):
@@ -516,6 +527,7 @@ class Endings(unittest.TestCase):
                 with c.connect("h1", PORT) as own, socket.socket(fileno=own.detach()) as s, s.makefile("rb") as answer:
                     s.sendall(b"?")
                     self.assertEqual(answer.read(), b"?")
+            c.confirm_received()
             self.assertLess(len(os.listdir("/proc/self/fd")), 100)
 
     def test_answered_writers_of_asyncio_in_turn_use_up_no_files(self):
@@ -530,12 +542,11 @@ class Endings(unittest.TestCase):
                 await writer.wait_closed()
 
         self.serve(lambda connection: connection.sendall(connection.recv(1)))
-        with self.client.coflow() as c:
-            asyncio.run(ask(c, ends=True))
-            self.assertLess(len(os.listdir("/proc/self/fd")), 100)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (100, 1024))
-        with self.client.coflow() as c:
-            asyncio.run(ask(c, ends=False))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+        for ends in True, False:
+            with self.client.coflow() as c:
+                asyncio.run(ask(c, ends))
+                c.confirm_received()
 
     def test_bytes_in_a_wrapped_sockets_file_are_sent_or_missed(self):
         outcomes = self.serve(read_to_the_end)
@@ -739,6 +750,7 @@ class Endings(unittest.TestCase):
             _, writer = await asyncio.open_connection(sock=s)
             writers.append(writer)
             writer.write(bytes(size))
+            writer.write_eof()
             writer.close()
             if flush:
                 await writer.wait_closed()
@@ -992,6 +1004,7 @@ class Endings(unittest.TestCase):
             _, writer = await asyncio.open_connection(sock=s)
             writers.append(writer)
             writer.writelines([b"x"] * count)
+            writer.write_eof()
             writer.close()
             if flush:
                 await writer.wait_closed()
@@ -1035,25 +1048,21 @@ class Endings(unittest.TestCase):
             go_on.set()
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_copy_of_the_descriptor_outlives_its_socket(self):
+    def test_a_copy_of_the_descriptor_ends_only_with_a_shutdown(self):
         outcomes = self.serve(read_to_the_end)
-        with self.client.coflow(timeout=5) as c:
-            with c.connect("h1", PORT) as s:
-                file = os.fdopen(os.dup(s.fileno()), "w")
-            with file:
-                file.write("hello")
+        with self.client.coflow(timeout=5) as c, self.reach(c) as s:
+            file = os.fdopen(os.dup(s.fileno()), "w")
+            print("hello", end="", file=file, flush=True)
+            s.shutdown(socket.SHUT_WR)
+            file.close()
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
-
-    def test_a_copy_of_the_descriptor_ends_no_stream_of_a_failed_job(self):
-        outcomes = self.serve(read_to_the_end)
-        with self.assertRaises(ValueError), self.client.coflow() as c:
-            with c.connect("h1", PORT) as s:
+        with self.assertRaisesRegex(shufflefair.Error, "a copy.*shutdown"), self.client.coflow() as c:
+            c.accept_broken()
+            with self.reach(c) as s:
                 copy = os.dup(s.fileno())
-            with open(copy, "wb") as file:
-                file.write(bytes(5))
-            time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
-            raise ValueError
-        self.assertEqual(outcomes.get(timeout=30), "reset")
+            self.assertEqual(outcomes.get(timeout=30), "reset")
+            with self.assertRaises(ConnectionError):
+                os.write(copy, bytes(5))
 
     def test_a_grandchild_ends_no_stream_of_a_failed_job(self):
         outcomes = self.serve(read_to_the_end)
@@ -1068,17 +1077,18 @@ class Endings(unittest.TestCase):
         self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_the_next_connect_ends_no_stream_that_a_child_has_yet_to_write(self):
-        outcomes = self.serve(greet)
+        listener = listen()
         with self.client.coflow(timeout=30) as c:
-            with c.connect("h1", PORT) as s:
-                while s.recv(2):
-                    pass
+            with c.connect("h1", PORT) as s, listener.accept()[0] as server:
+                server.shutdown(socket.SHUT_WR)
+                s.recv(1)
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=s)
-            s = c.connect("h1", PORT)
-            s.shutdown(socket.SHUT_WR)
-            c.confirm_received()  # Nobody reads its greeting, which comes only once the block has ended the first stream.
-            child.communicate(bytes(5))
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
+                c.connect("h1", PORT).close()
+                listener.accept()[0].close()
+                child.communicate(bytes(5))
+                s.close()
+                self.assertEqual(read_to_the_end(server), "a clean end after 5 bytes")
+            c.confirm_received()
 
     def start_a_family(self):
         """Once the child has read a line, it starts a grandchild, which writes one."""
@@ -1167,8 +1177,8 @@ class Endings(unittest.TestCase):
                 os.write(s.fileno(), bytes(5))
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
 
-    def test_closing_one_descriptor_leaves_the_others_their_stream(self):
-        """A program that hands a socket on closes its own copy at once. Each way returns the rest of the upload."""
+    def test_a_stream_that_others_still_write_is_not_ended_by_a_close(self):
+        """Each way hands a socket on, and returns the rest of the upload. The block sees only a duplicate's close."""
 
         def a_duplicate(s):
             copy = s.dup()
@@ -1190,19 +1200,29 @@ class Endings(unittest.TestCase):
             return lambda: (copy.sendall(bytes(5)), copy.close())
 
         outcomes = self.serve(read_to_the_end)
-        for way in a_duplicate, a_command, a_fork, a_pickle:
-            for fails, want in (False, "a clean end after 10 bytes"), (True, "reset"):
-                with self.subTest(way.__name__, fails=fails):
-                    with contextlib.suppress(ValueError), self.client.coflow() as c:
-                        with c.connect("h1", PORT) as s:
-                            s.sendall(bytes(5))
-                            go_on = way(s)
-                        with contextlib.suppress(OSError):
-                            go_on()
-                        time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
-                        if fails:
-                            raise ValueError
-                    self.assertEqual(outcomes.get(timeout=30), want)
+        with self.client.coflow() as c:
+            with self.reach(c) as s:
+                s.sendall(bytes(5))
+                go_on = a_duplicate(s)
+            go_on()
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+        for way in a_command, a_fork, a_pickle:
+            with self.subTest(way.__name__):
+                with self.client.coflow() as c, self.reach(c) as s:
+                    s.sendall(bytes(5))
+                    way(s)()
+                    s.shutdown(socket.SHUT_WR)
+                    self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
+                    if way is a_pickle:  # Nothing shows whether its taker will read.
+                        c.confirm_received()
+                with self.assertRaisesRegex(shufflefair.Error, "another process.*shutdown"), self.client.coflow() as c:
+                    c.accept_broken()
+                    with self.reach(c) as s:
+                        s.sendall(bytes(5))
+                        go_on = way(s)
+                    self.assertEqual(outcomes.get(timeout=30), "reset")
+                    with contextlib.suppress(OSError):
+                        go_on()
 
     def test_a_try_that_fails_is_reset_although_the_job_goes_on(self):
         def in_a_file(s, fails):
@@ -1220,7 +1240,7 @@ class Endings(unittest.TestCase):
                     if fails:
                         raise ValueError
                 finally:
-                    end(writer) if fails else writer.close()
+                    end(writer) if fails else (writer.write_eof(), writer.close())
                     await writer.wait_closed()
 
             return lambda s, fails: asyncio.run(send(s, fails))

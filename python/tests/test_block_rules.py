@@ -9,6 +9,7 @@ These run as the cases of test_block_endings.py do, whose servers they use.
 import asyncio
 import contextlib
 import gc
+import http.client
 import os
 import queue
 import select
@@ -20,7 +21,6 @@ import sys
 import tempfile
 import threading
 import time
-import types
 import unittest
 from unittest import mock
 
@@ -102,6 +102,7 @@ class Rules(unittest.TestCase):
                         raise ValueError
                     writer.write(b"hello")
                     self.assertEqual(await asyncio.wait_for(reader.read(), 30), b"hello")
+                    c.confirm_received()
 
         self.serve(echo_once)
         asyncio.run(ask())
@@ -131,6 +132,7 @@ class Rules(unittest.TestCase):
                 listener.accept()[0].close()
                 if inside:
                     child.wait()
+                c.confirm_received()
             self.assertEqual(int(child.communicate()[0]), 1000)
 
     def test_an_answer_that_nobody_reads_fails_the_block(self):
@@ -211,7 +213,7 @@ class Rules(unittest.TestCase):
                 time.sleep(0.3)
             self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_block_that_must_fail_ends_no_other_stream(self):
+    def test_a_block_that_must_fail_ends_no_stream_that_is_open(self):
         listener = endings.listen()
 
         def left_open(s, server):
@@ -226,8 +228,8 @@ class Rules(unittest.TestCase):
         for fail in left_open, refused:
             outcomes = queue.Queue()
             with self.assertRaises(shufflefair.Error), self.client.coflow() as c:
-                with c.connect("h1", PORT) as s, s.dup():  # Its end waits for the block.
-                    first = listener.accept()[0]
+                other, first = c.connect("h1", PORT), listener.accept()[0]
+                other.sendall(b"half")
                 threading.Thread(target=lambda to, of: to.put(read_to_the_end(of)), args=(outcomes, first)).start()
                 s, second = c.connect("h1", PORT), listener.accept()[0]
                 fail(s, second)
@@ -235,45 +237,36 @@ class Rules(unittest.TestCase):
                 c._cancel = lambda *args, cancel=cancel: (time.sleep(0.3), cancel(*args))  # A clean end would arrive first.
             self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_close_on_an_exit_stack_sees_another_callbacks_failure(self):
-        """U1."""
-
-        def closing(s, fails):
-            with contextlib.ExitStack() as stack:
-                stack.enter_context(contextlib.closing(s))
-                stack.callback(int, "no number" if fails else "0")
-                s.sendall(bytes(5))
+    def test_an_exit_stack_shows_a_socket_another_callbacks_failure(self):
+        """U1. A bare `close` on the stack is the program's own end, as it is after an exception that has been caught."""
 
         def in_asyncio(s, fails):
             async def send():
                 async with contextlib.AsyncExitStack() as stack:
-                    stack.callback(s.close)
-                    stack.callback(s.shutdown, socket.SHUT_WR)
+                    stack.enter_context(s)
                     stack.callback(int, "no number" if fails else "0")
                     s.sendall(bytes(5))
 
             asyncio.run(send())
 
         outcomes = self.serve(read_to_the_end)
-        for send in closing, in_asyncio:
-            self.check_a_try(outcomes, send, "a clean end after 5 bytes")
+        self.check_a_try(outcomes, in_asyncio, "a clean end after 5 bytes")
+        with self.assertRaises(ValueError), self.client.coflow("closing") as c, contextlib.ExitStack() as stack:
+            stack.enter_context(contextlib.closing(c.connect("h1", PORT)))
+            stack.callback(int, "no number")
+        with self.assertRaisesRegex(shufflefair.Error, "cancelled"), self.client.coflow("closing"):
+            pass
 
-    def test_an_older_child_that_is_sent_the_descriptor_ends_no_stream_of_a_failed_job(self):
+    def test_an_older_child_that_is_sent_the_descriptor_is_not_cut_short_cleanly(self):
         """U1."""
         outcomes = self.serve(read_to_the_end)
         script = "import os, socket; s = socket.socket(fileno=0); f = socket.recv_fds(s, 1, 1)[1][0]; s.recv(1); os.write(f, b'half')"
-        for fails, want in (True, "reset"), (False, "a clean end after 4 bytes"):
-            ours, theirs = socket.socketpair()
-            with subprocess.Popen([sys.executable, "-c", script], stdin=theirs) as child, ours, theirs:
-                with contextlib.suppress(ValueError), self.client.coflow() as c:
-                    with c.connect("h1", PORT) as s:
-                        socket.send_fds(ours, [b"x"], [s.fileno()])
-                    ours.send(b"x")
-                    child.wait()
-                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
-                    if fails:
-                        raise ValueError
-            self.assertEqual(outcomes.get(timeout=30), want)
+        ours, theirs = socket.socketpair()
+        with subprocess.Popen([sys.executable, "-c", script], stdin=theirs, stderr=subprocess.DEVNULL), ours, theirs:
+            with self.assertRaisesRegex(shufflefair.Error, "another process"), self.client.coflow() as c:
+                with self.reach(c) as s:
+                    socket.send_fds(ours, [b"x"], [s.fileno()])
+                self.assertEqual(outcomes.get(timeout=30), "reset")
 
     def test_a_download_through_tls_takes_no_reset_for_its_end(self):
         """U2."""
@@ -335,23 +328,25 @@ class Rules(unittest.TestCase):
 
         self.cut_short(lambda s: asyncio.run(write(s)))
 
-    def test_a_worker_that_outlives_its_launcher_is_not_cut_short(self):
+    def test_a_worker_that_outlives_its_launcher_is_not_cut_short_cleanly(self):
         """QB5."""
         outcomes = self.serve(read_to_the_end)
         with self.client.coflow() as c:
             with c.connect("h1", PORT) as s:
                 subprocess.run(["echo", "four"], stdout=s, check=True)
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 5 bytes")
-            with c.connect("h1", PORT) as s:
+        with self.assertRaisesRegex(shufflefair.Error, "another process"), self.client.coflow() as c:
+            self.accepted.acquire()
+            with self.reach(c) as s:
                 launcher = subprocess.Popen(["sh", "-c", "exec 3<&0; cat <&3 &"], stdin=subprocess.PIPE, stdout=s, stderr=subprocess.PIPE)
                 launcher.wait()
             launcher.communicate(bytes(7))
-        self.assertEqual(outcomes.get(timeout=30), "a clean end after 7 bytes")
+        self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_worker_is_not_cut_short_though_its_job_ignores_sigchld(self):
+    def test_a_worker_is_not_cut_short_cleanly_though_its_job_ignores_sigchld(self):
         """QC14."""
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-        self.test_a_worker_that_outlives_its_launcher_is_not_cut_short()
+        self.test_a_worker_that_outlives_its_launcher_is_not_cut_short_cleanly()
 
     def test_a_block_that_fails_at_once_leaves_a_reset_or_no_connection(self):
         """Its cancel races the tunnel's dial."""
@@ -363,7 +358,7 @@ class Rules(unittest.TestCase):
             s.sendall(b"whole")
         self.assertLessEqual(set(iter(lambda: outcomes.get(timeout=30), "a clean end after 5 bytes")), {"reset"})
 
-    def test_a_killed_job_resets_the_streams_whose_ends_wait_for_its_block(self):
+    def test_a_killed_job_leaves_no_clean_end_on_a_writer_that_it_has_only_closed(self):
         """T322."""
         outcomes = self.serve(read_to_the_end)
         job = f"""if True:
@@ -399,10 +394,10 @@ class Rules(unittest.TestCase):
                 c.connect("h1", PORT)
 
     def test_a_connect_waits_for_no_connection_whose_agent_has_gone(self):
-        """Q3. In place, such a connection lives on, and its server waits for an end that was never sent."""
+        """Q3. In place, such a connection lives on, and its server has not closed."""
         listener = endings.listen()
         with listener, self.assertRaisesRegex(shufflefair.Error, "lost the agent"), self.client.coflow() as c:
-            with c.connect("h1", PORT) as s, s.dup():
+            with c.connect("h1", PORT) as s:
                 s.sendall(bytes(5))
             gone, _ = socket.socketpair()
             _.close()
@@ -433,37 +428,29 @@ class Rules(unittest.TestCase):
                     subprocess.run(["sh", "-c", command], stdout=s, check=True)
             self.assertEqual(outcomes.get(timeout=30), "reset")
 
-    def test_a_full_pool_of_urllib3_is_no_failure(self):
-        """QC12. Any other full queue is one, and so is an exception that the pool's interrupts."""
-        pool = {"__name__": "urllib3.connectionpool", "queue": queue}  # The package and its tests need no urllib3.
+    def test_a_full_pool_fails_no_block_and_completes_none(self):
+        """QC12. urllib3 closes a spare connection so. A job whose own queue is full makes the same calls."""
 
-        def _put_conn(s):
+        def close_while_full(s):
             try:
                 raise queue.Full
             except queue.Full:
                 s.close()
 
-        spare = types.FunctionType(_put_conn.__code__, pool)
+        outcomes = self.serve(lambda connection: echo_once(connection) or read_to_the_end(connection))
+        with self.client.coflow() as c:
+            s = c.connect("h1", PORT)
+            s.sendall(b"?")
+            s.recv(1)
+            close_while_full(s)
+        self.assertEqual((c.state, outcomes.get(timeout=30)), ("unverified", "reset"))
+        with self.assertRaisesRegex(shufflefair.Error, "Full"), self.client.coflow() as c:
+            s = c.connect("h1", PORT)
+            s.sendall(b"?")
+            close_while_full(s)
 
-        def while_full(close):
-            def fail(s):
-                try:
-                    raise queue.Full
-                except queue.Full:
-                    close(s)
-
-            return fail
-
-        outcomes = self.serve(read_to_the_end)
-        for close in spare, while_full(spare), while_full(lambda s: s.close()):
-            with self.client.coflow() as c:
-                c.accept_broken()
-                close(self.reach(c))
-            want = ("complete", "a clean end after 0 bytes") if close is spare else ("unverified", "reset")
-            self.assertEqual((c.state, outcomes.get(timeout=30)), want)
-
-    def test_only_a_server_that_has_closed_excuses_a_writer_that_is_left_open(self):
-        """T210. The job sees the same of both servers."""
+    def test_only_the_jobs_word_excuses_a_writer_that_is_left_open(self):
+        """T210. The job sees the same of a server that has closed and of one that reads on."""
 
         async def upload(c):
             reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
@@ -480,59 +467,141 @@ class Rules(unittest.TestCase):
             self.assertEqual(read_to_the_end(server), "reset")
             with self.client.coflow() as c:
                 _, server = await upload(c)
-                server.close()
+                c.confirm_received()
+            self.assertEqual((c.state, read_to_the_end(server)), ("complete", "reset"))
 
         listener = endings.listen()
         asyncio.run(job())
 
-    def test_a_server_that_waits_for_a_held_end_gets_a_reset_and_its_job_an_error(self):
-        """QD5."""
+    def test_calls_in_turn_through_asyncio_share_a_server_with_one_worker(self):
+        """QD5. Each end or reset leaves at once, so the server never waits for the block."""
 
-        async def fetch(c):
-            for _ in range(2):
+        async def fetch(c, ends, want):
+            for _ in range(3):
                 reader, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
-                self.assertEqual(await asyncio.wait_for(reader.read(), 50), b"hi")
+                self.assertEqual(await asyncio.wait_for(reader.readexactly(2), 50), b"hi")
+                if ends:
+                    writer.write_eof()
                 writer.close()
                 await writer.wait_closed()
+                self.assertEqual(await asyncio.to_thread(outcomes.get, timeout=30), want)
 
         outcomes = self.serve(greet)
+        with self.client.coflow() as c:
+            asyncio.run(fetch(c, True, "a clean end after 0 bytes"))
+        self.assertEqual(c.state, "complete")
         with self.assertRaisesRegex(shufflefair.Error, "write_eof"), self.client.coflow() as c:
-            c.accept_broken()
-            asyncio.run(fetch(c))
-        self.assertEqual(outcomes.get(timeout=30), "reset")
+            asyncio.run(fetch(c, False, "reset"))
 
-    def test_a_closed_writer_that_still_flushes_waits_for_no_server_for_ever(self):
-        """QF5."""
+    def test_a_writer_that_is_only_closed_is_reset_at_once(self):
+        """QF5. `accept_broken` does not cover an upload that the job takes for sent."""
 
         async def upload(c):
             for size in 1, 50_000_000:
-                _, writer = await asyncio.open_connection(sock=c.connect("h1", PORT))
+                _, writer = await asyncio.open_connection(sock=self.reach(c))
                 writer.write(bytes(size))
                 writer.close()
-            self.assertEqual(await asyncio.to_thread(outcomes.get, timeout=50), "reset")
-            raise ValueError
+                self.assertEqual(await asyncio.to_thread(outcomes.get, timeout=50), "reset")
 
         outcomes = self.serve(read_to_the_end)
-        with self.assertRaises(ValueError), self.client.coflow() as c:
+        with self.assertRaisesRegex(shufflefair.Error, "write_eof"), self.client.coflow() as c:
+            c.accept_broken()
             asyncio.run(upload(c))
+
+    def test_only_the_jobs_word_completes_a_block_that_reads_a_servers_end(self):
+        """GB1. Each way reads the answer "half", and then its end or not."""
+
+        def by_socket(s, to_the_end):
+            s.recv(4, socket.MSG_WAITALL)
+            select.select([s], [], [])  # The end has come.
+            if to_the_end:
+                s.recv(1)
+
+        def by_descriptor(s, to_the_end):
+            os.read(s.fileno(), 4)
+            answered.put(None)
+            select.select([s], [], [])
+            if to_the_end:
+                os.read(s.fileno(), 1)
+
+        def by_asyncio(read):
+            async def fetch(s, to_the_end):
+                reader, writer = await asyncio.open_connection(sock=s.dup())
+                await reader.readexactly(4)
+                while not reader._eof:
+                    await asyncio.sleep(0.01)
+                if to_the_end:
+                    await read(reader)
+                writer.write_eof()
+                writer.close()
+                await writer.wait_closed()
+
+            return lambda s, to_the_end: asyncio.run(fetch(s, to_the_end))
+
+        def answer(connection):
+            connection.sendall(b"half")
+            if way is by_descriptor:  # A read that takes the last bytes also takes an end that has come with them.
+                answered.get()
+
+        def run(word, to_the_end):
+            with self.client.coflow(timeout=30) as c, c.connect("h1", PORT) as s:
+                way(s, to_the_end)
+                word(c)
+            return c.state
+
+        answered = queue.Queue()
+        self.serve(answer)
+        for way in by_socket, by_descriptor, by_asyncio(lambda r: r.read()), by_asyncio(lambda r: r.readline()):
+            with self.subTest(way.__name__):
+                self.assertEqual(run(bool, to_the_end=False), "complete")
+                with self.assertRaisesRegex(shufflefair.Error, "unverified: .*confirm_received"):
+                    run(bool, to_the_end=True)
+                self.assertEqual(run(shufflefair.Coflow.accept_broken, to_the_end=True), "unverified")
+                self.assertEqual(run(shufflefair.Coflow.confirm_received, to_the_end=True), "complete")
+
+    def test_a_childs_download_needs_the_jobs_word(self):
+        self.serve(lambda connection: connection.sendall(b"half"))
+        with self.assertRaisesRegex(shufflefair.Error, "unverified: .*confirm_received"):
+            with self.client.coflow(timeout=30) as c, c.connect("h1", PORT) as s:
+                self.assertEqual(subprocess.check_output("cat", stdin=s), b"half")
+
+    def test_the_standard_librarys_http_needs_no_word(self):
+        """It closes its socket before it reads the body, if the server means to close."""
+        answers = queue.Queue()
+
+        def answer(connection):
+            connection.recv(1000)
+            connection.sendall(answers.get())
+
+        def fetch():
+            with self.client.coflow(timeout=30) as c, contextlib.closing(http.client.HTTPConnection("h1")) as web:
+                web.sock = c.connect("h1", PORT)
+                web.request("GET", "/")
+                self.assertEqual(web.getresponse().read(), b"half")
+            return c.state
+
+        self.serve(answer)
+        for version in b"1.0", b"1.1":
+            answers.put(b"HTTP/%s 200 OK\r\nContent-Length: 4\r\n\r\nhalf" % version)
+            self.assertEqual(fetch(), "complete")
+        answers.put(b"HTTP/1.0 200 OK\r\n\r\nhalf")  # Only the server's end marks this one's.
+        with self.assertRaisesRegex(shufflefair.Error, "confirm_received"):
+            fetch()
 
     def test_an_answer_may_be_read_in_a_handler_once_its_socket_is_closed(self):
         """QF4. urllib does so with the body of an error."""
         outcomes = self.serve(lambda connection: echo_once(connection) or read_to_the_end(connection))
-        for fails, want in (False, "a clean end after 0 bytes"), (True, "reset"):
-            with contextlib.suppress(ValueError), self.client.coflow() as c:
-                with c.connect("h1", PORT) as s:
-                    s.sendall(b"404")
-                    body = s.makefile("rb")
-                try:
-                    raise ValueError
-                except ValueError:
-                    body.read(3)
-                    body.close()
-                    time.sleep(0.3)  # A clean end would reach the server before the coflow is cancelled.
-                    if fails:
-                        raise
-            self.assertEqual(outcomes.get(timeout=30), want)
+        with self.client.coflow() as c:
+            with c.connect("h1", PORT) as s:
+                s.sendall(b"404")
+                body = s.makefile("rb")
+            try:
+                raise ValueError
+            except ValueError:
+                body.read(3)
+                body.close()
+            self.assertEqual(outcomes.get(timeout=30), "a clean end after 0 bytes")
+        self.assertEqual(c.state, "complete")
 
 
 if __name__ == "__main__":

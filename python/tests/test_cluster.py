@@ -87,7 +87,8 @@ class WithServer(unittest.TestCase):
 
         with self.client.coflow() as c:
             answer = asyncio.run(ask(c.connect("h1", PORT)))
-        self.assertEqual(answer, hashlib.sha256(b"?hello").digest())
+            self.assertEqual(answer, hashlib.sha256(b"?hello").digest())
+            c.confirm_received()
 
     def test_many_connections_in_turn_hold_few_files(self):
         with self.client.coflow() as c:
@@ -95,7 +96,8 @@ class WithServer(unittest.TestCase):
                 with c.connect("h1", PORT) as s:
                     s.sendall(b"?")
                     s.shutdown(socket.SHUT_WR)
-                    s.makefile("rb").read()
+                    self.assertEqual(s.makefile("rb").read(), hashlib.sha256(b"?").digest())
+            c.confirm_received()
             self.assertLess(len(os.listdir("/proc/self/fd")), 60)
 
     def test_an_exception_resets_the_sockets_and_cancels(self):

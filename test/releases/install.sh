@@ -32,6 +32,7 @@ with shufflefair.Client().coflow("python") as c, c.connect("h1", 17999) as s:
     s.shutdown(socket.SHUT_WR)
     with s.makefile("rb") as answer:
         assert answer.read() == b"part" * 100_000
+    c.confirm_received()
 END
 
 run_jobs() (

@@ -157,7 +157,8 @@ var habits = map[string]func(*job) error{
 				return err
 			}
 			_, err = io.Copy(io.Discard, conn)
-			return errors.Join(err, conn.Close())
+			s.AcceptBroken() // It does not check its answer.
+			return errors.Join(err, conn.CloseWrite(), conn.Close())
 		})
 		return err
 	},

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,7 +23,7 @@ func TestAnInterruptedPipelineEndsNoFlowCleanly(t *testing.T) {
 	s.check(err)
 	for try := range 20 {
 		ticket := s.register("ann").Ticket
-		cmd := exec.CommandContext(s.ctx, self, "send", "--quiet", "--to", "h1", "--agent", s.Socket(0))
+		cmd := exec.CommandContext(s.ctx, self, "send", "--quiet", "--trust-input", "--to", "h1", "--agent", s.Socket(0))
 		cmd.Env = append(os.Environ(), asBinary+"=1", "SHUFFLEFAIR_TICKET="+ticket)
 		input, err := cmd.StdinPipe()
 		s.check(err)
@@ -58,66 +59,57 @@ func (s site) shell(ticket, script string) *exec.Cmd {
 	return cmd
 }
 
-func needExitStatuses(t *testing.T) {
-	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
-	var major, minor int
-	fmt.Sscanf(string(release), "%d.%d", &major, &minor)
-	if major*100+minor < 615 {
-		t.Skip("before Linux 6.15, only its parent learns how a process has ended")
+// sendTo is the start of a command line in a script of shell.
+func (s site) sendTo() string { return `"$0" send --quiet --to h1 --agent ` + s.Socket(0) }
+
+// U2. The command reads send's own input.
+func TestSendEndsAFlowCleanlyOnlyIfItsCommandSucceeds(t *testing.T) {
+	s := newSite(t)
+	for ending, code := range map[string]int{"kill -9 $$": 137, "kill -PIPE $$": 141, "exit 3": 3, "exec >&-; sleep 0.5; exit 2": 2, "exit 0": 0} {
+		s.expectFlow(s.register("ann").Ticket, code, fmt.Sprintf(`exec %s -- sh -c 'printf part; read line; %s'`, s.sendTo(), ending))
 	}
+	testenv.Need(t, "bash")
+	s.expectFlow(s.register("ann").Ticket, 3, s.sendTo()+` -- bash -o pipefail -c '(printf part; read line; exit 3) | cat | cat'`)
 }
 
-// QC1. A Python that fails closes the pipe before it exits.
-func TestSendEndsAFlowCleanlyOnlyIfItsParentHasNotFailed(t *testing.T) {
-	needExitStatuses(t)
-	testenv.Need(t, "python3")
+// QH5.
+func TestSendIgnoresTheFailureOfWhatFeedsItsLoop(t *testing.T) {
 	s := newSite(t)
-	for ending, whole := range map[string]bool{"sum(range(10**6)); 1 / 0": false, "sys.exit(send.wait())": true} {
-		ticket := s.register("ann").Ticket
-		parent := `import subprocess, sys; send = subprocess.Popen(sys.argv[1:], 0, stdin=subprocess.PIPE); send.stdin.write(b"part"); sys.stdin.read(); send.stdin.close(); ` + ending
-		cmd := s.shell(ticket, fmt.Sprintf(`exec python3 -c '%s' "$0" send --quiet --to h1 --agent %s`, parent, s.Socket(0)))
-		input, err := cmd.StdinPipe()
-		s.check(err)
-		s.check(cmd.Start())
-		r := s.receive(s.on(1), ticket, 0)
-		_, err = io.ReadFull(r, make([]byte, len("part")))
-		s.check(err)
-		s.check(input.Close())
-		read := <-drain(r)
-		if ran := cmd.Wait(); (ran == nil) != whole || (read == nil) != whole {
-			t.Errorf("after %q, the parent gave %v and the reader %v", ending, ran, read)
+	s.expectFlow(s.register("ann").Ticket, 0,
+		`sh -c 'echo part; read line; exit 1' | while read name; do `+s.sendTo()+` -- sh -c "printf $name; read next || true"; done`)
+}
+
+// U2. Its writer may have died before send began.
+func TestSendRefusesAPipeThatItIsNotToldToTrust(t *testing.T) {
+	s := newSite(t)
+	ticket := s.register("ann").Ticket
+	for _, script := range []string{`sh -c 'printf part; kill -9 $$' | %s`, `printf part | %s -`, `printf part | %s /dev/stdin`} {
+		cmd := s.shell(ticket, fmt.Sprintf(script, s.sendTo()))
+		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), "-- COMMAND") {
+			t.Errorf("%s exited %d: %s", script, cmd.ProcessState.ExitCode(), out)
 		}
 	}
+	s.expectFlow(ticket, 0, `(printf part; read line) | `+s.sendTo()+" --trust-input") // No refusal has used the flow up.
 }
 
-func TestSendEndsAFlowCleanlyOnlyIfItsProducerHasNotFailed(t *testing.T) {
-	needExitStatuses(t)
+// The command answers SIGTERM with success, and half of its output.
+func TestAnInterruptedSendStopsItsCommandAndEndsNoFlowCleanly(t *testing.T) {
 	s := newSite(t)
-	for ending, whole := range map[string]bool{"kill -9 $$": false, "exit 3": false, "exec >&-; sleep 0.2; exit 2": false, "exit 0": true, "grep none /dev/null || true": true} {
-		ticket := s.register("ann").Ticket
-		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
+	ticket, stopped := s.register("ann").Ticket, filepath.Join(t.TempDir(), "stopped")
+	cmd := s.shell(ticket, fmt.Sprintf(`exec %s -- sh -c 'trap "touch %s; exit 0" TERM; printf part; while :; do sleep 0.05; done'`, s.sendTo(), stopped))
+	s.check(cmd.Start())
+	r := s.receive(s.on(1), ticket, 0)
+	_, err := io.ReadFull(r, make([]byte, len("part")))
+	s.check(err)
+	s.check(cmd.Process.Signal(syscall.SIGTERM))
+	read, sent := <-drain(r), cmd.Wait()
+	if _, err := os.Stat(stopped); sent == nil || read == nil || err != nil {
+		t.Errorf("send gave %v, its reader %v, and its command's trace %v", sent, read, err)
 	}
 }
 
-func TestSendAnswersForItsWholePipeline(t *testing.T) {
-	needExitStatuses(t)
-	s := newSite(t)
-	for ending, whole := range map[string]bool{"kill -9 $$": false, "kill -PIPE $$": true, "exit 0": true} {
-		ticket := s.register("ann").Ticket
-		s.expectFlow(ticket, whole, fmt.Sprintf(`sh -c 'printf part; read line; %s' | cat | cat | "$0" send --quiet --to h1 --agent %s`, ending, s.Socket(0)))
-	}
-	for _, pipeline := range []string{ // QF2, QG1
-		`timeout 600 sh -c 'printf part; read line; exit 3' | cat | %s`,
-		`sh -c 'printf part; read line; exec >&-; sleep 0.5; exit 3' | cat | %s`,
-		`upload() { cat | %s; }; sh -c 'printf part; read line; kill -9 $$' | upload`,
-		`code=$({ sh -c 'printf part; read line; kill -PIPE $$' | cat | %s 3>&- >/dev/null; echo $?; } 3>&1); exit $code`,
-	} {
-		s.expectFlow(s.register("ann").Ticket, false, fmt.Sprintf(pipeline, `"$0" send --quiet --to h1 --agent `+s.Socket(0)))
-	}
-}
-
-// expectFlow runs a script that sends a part, and goes on once its input has ended.
-func (s site) expectFlow(ticket string, whole bool, script string) {
+// expectFlow runs a script that sends a part, and goes on once its input has ended. The flow must be whole just if the code is 0.
+func (s site) expectFlow(ticket string, code int, script string) {
 	cmd := s.shell(ticket, script)
 	input, err := cmd.StdinPipe()
 	s.check(err)
@@ -127,7 +119,7 @@ func (s site) expectFlow(ticket string, whole bool, script string) {
 	s.check(err)
 	s.check(input.Close())
 	read := <-drain(r)
-	if ran := cmd.Wait(); (ran == nil) != whole || (read == nil) != whole {
+	if ran := cmd.Wait(); cmd.ProcessState.ExitCode() != code || (read == nil) != (code == 0) {
 		s.Errorf("%s gave %v, and its reader %v", script, ran, read)
 	}
 }
@@ -156,28 +148,4 @@ func TestRecvEndsThoughItsPipeIsFull(t *testing.T) {
 			t.Errorf("after %s, recv has ended: %v, with %v", name, ended, err)
 		}
 	}
-}
-
-func TestSendSeesAProducerThatDiedBeforeItBegan(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
-		return
-	}
-	s := newSite(t)
-	ticket := s.register("ann").Ticket
-	cmd := s.shell(ticket, `sh -c 'printf part; kill -9 $$' | (sleep 3; exec "$0" send --quiet --to h1 --agent `+s.Socket(0)+")")
-	s.check(cmd.Start())
-	read := <-drain(s.receive(s.on(1), ticket, 0))
-	if sent := cmd.Wait(); read == nil {
-		t.Errorf("the reader got a clean end, and send gave %v", sent)
-	}
-}
-
-func TestSendIgnoresTheFailureOfWhatFeedsItsLoop(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QH5", Symptom: "has exited with 1", Parallel: true}) {
-		return
-	}
-	needExitStatuses(t)
-	s := newSite(t)
-	s.expectFlow(s.register("ann").Ticket, true,
-		`sh -c 'echo part; read line; exit 1' | while read name; do (printf $name; read next || true) | "$0" send --quiet --to h1 --agent `+s.Socket(0)+"; done")
 }

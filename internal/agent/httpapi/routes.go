@@ -17,7 +17,6 @@ import (
 func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/tunnel", s.serveTunnel)
-	mux.HandleFunc("POST /v1/server", s.viewServer)
 	mux.HandleFunc("POST /v1/pool", s.servePool)
 	mux.Handle("POST /v1/hello", relay(s, s.hello))
 	mux.Handle("POST /v1/register", relay(s, s.register))
@@ -74,21 +73,6 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		refuse(w, err)
 	}
-}
-
-func (s *Server) viewServer(w http.ResponseWriter, r *http.Request) {
-	var request struct{ Handle string }
-	if err := decode(w, r, &request); err != nil {
-		refuse(w, err)
-		return
-	}
-	view, err := s.Tunnels.ViewServer(r.Context(), request.Handle)
-	if err != nil {
-		refuse(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(view)
 }
 
 func (s *Server) servePool(w http.ResponseWriter, r *http.Request) {

@@ -38,6 +38,7 @@ for line in sys.stdin:
     else:
         with client.coflow() as c:
             upload(c.connect("h1", 8080), int(line))
+            c.confirm_received()
     print((time.monotonic() - began) * 1000, flush=True)
 `
 
@@ -57,7 +58,10 @@ func goUploads(jobs *client.Client, plain string) {
 		if plain != "" {
 			must(0, upload(must(net.Dial("tcp", net.JoinHostPort(plain, "8080")))))
 		} else {
-			must(jobs.Coflow(context.Background(), "", func(s *client.Scope) error { return upload(must(s.Connect("h1", serverPort))) }))
+			must(jobs.Coflow(context.Background(), "", func(s *client.Scope) error {
+				defer s.ConfirmReceived() // The server closes once it has read everything.
+				return upload(must(s.Connect("h1", serverPort)))
+			}))
 		}
 		fmt.Println(time.Since(began).Seconds() * 1000)
 	}

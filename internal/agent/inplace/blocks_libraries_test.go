@@ -37,14 +37,21 @@ var goJobs = map[string]func(*client.Scope) error{
 		return err
 	},
 	"HTTPS": func(s *client.Scope) error {
-		for i := range 24 {
+		for i := range 16 {
 			web := http.Client{Transport: &http.Transport{
-				DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: i%3 == 0,
+				DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
 			}}
 			must(io.ReadAll(must(web.Post("https://h1:8080", "text/plain", strings.NewReader("hello"))).Body))
-			if i%3 == 1 {
+			if i%2 == 1 {
 				web.CloseIdleConnections()
 			}
+		}
+		return nil
+	},
+	"HTTPS with no keep-alive": func(s *client.Scope) error {
+		web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+		for range 8 {
+			must(io.ReadAll(must(web.Post("https://h1:8080", "text/plain", strings.NewReader("hello"))).Body))
 		}
 		return nil
 	},
@@ -106,4 +113,10 @@ func TestHTTPSCompletesAGoBlockWithNoWordFromTheJob(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	b.startGoJob("HTTPS").expectComplete()
+
+	// The closing message may meet a server that has hung up, and the coflow is then unverified.
+	k := b.startGoJob("HTTPS with no keep-alive")
+	if out := must(io.ReadAll(k.output)); k.command.Wait() != nil {
+		t.Errorf("the block has failed: %s", out)
+	}
 }

@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -28,7 +29,7 @@ func TestABlockSeesHowAServerEndedBeforeItsClaim(t *testing.T) {
 			end(conn)
 			return k
 		}
-		answerUnclaimed(func(conn *net.TCPConn) { conn.CloseWrite() }).expectSuccess([]byte("answer"))
+		answerUnclaimed(func(conn *net.TCPConn) { conn.CloseWrite() }).expectAnswer([]byte("answer"))
 		answerUnclaimed(func(conn *net.TCPConn) { testenv.KillWith(b.T, conn) }).expectError("has died")
 	})
 }
@@ -70,7 +71,7 @@ import contextlib, select, shufflefair, socket, sys, time
 with shufflefair.Client().coflow() as c:
     s = c.connect("h1", 8080)
     s.sendall(b"half")
-    assert s.makefile("rb").read() == b"answer"
+    assert s.recv(6, socket.MSG_WAITALL) == b"answer"
     for _ in range(200):  # This is the minute for which a kernel keeps a closed socket.
         time.sleep(0.1 * s.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
@@ -92,7 +93,7 @@ print(c.state)
 func outliveServerInGo(s *client.Scope) error {
 	conn := must(s.Connect("h1", serverPort))
 	must(io.WriteString(conn, "half"))
-	must(io.ReadAll(conn))
+	must(io.ReadFull(conn, make([]byte, len("answer"))))
 	keepsAlive := 1
 	for i := 0; keepsAlive != 0 && i < 200; i++ {
 		time.Sleep(100 * time.Millisecond)
@@ -102,7 +103,7 @@ func outliveServerInGo(s *client.Scope) error {
 	}
 	conn.SetKeepAlivePeriod(time.Second)
 	time.Sleep(3 * time.Second)
-	return must(s.Connect("h1", serverPort)).CloseWrite()
+	return errors.Join(conn.CloseWrite(), must(s.Connect("h1", serverPort)).CloseWrite())
 }
 
 func outliveServer(t *testing.T, argv ...string) block {
@@ -138,29 +139,25 @@ func TestAWriteToAForgottenSocketFailsTheBlock(t *testing.T) {
 	outliveServer(t, "python3", "-B", "-c", outlivesServer, "the rest").expectError("with a loss")
 }
 
-// GB1
-func TestABlockFailsIfItsServerFailsAsItCloses(t *testing.T) {
-	b := newTestbed(t, cluster.Options{Hosts: 2})
-	must(b.caller(1).InPlace(b.ctx))
-	answer := func(ending string) block {
-		k := b.startBlock([]string{must(os.Executable())})
-		conn := k.sendHalf()
-		must(io.WriteString(conn, "answer"))
-		testenv.CloseAndThen(t, conn, ending)
-		return k
-	}
-	answer("exit 1").expectError("has died")
-	answer("exit 0").expectSuccess([]byte("answer"))
+// GB1. The server has ended its stream itself, so only the job can know whether that was whole.
+func TestAServerThatFailsAsItClosesCompletesNoBlock(t *testing.T) {
+	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
+		for _, ending := range []string{"exit 1", "exit 0"} {
+			k := start()
+			conn := k.sendHalf()
+			must(io.WriteString(conn, "answer"))
+			testenv.CloseAndThen(b.T, conn, ending)
+			k.expectAnswer([]byte("answer"))
+		}
+	})
 }
 
-func TestABlockFailsIfItsServerCrashesWhileThatAgentIsDown(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QF10", Symptom: "want a failure with", Parallel: true}) {
-		return
-	}
+// QF10
+func TestAServerThatCrashesWhileItsAgentIsDownCompletesNoBlock(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	must(b.caller(1).InPlace(b.ctx))
 	k := b.startBlock([]string{must(os.Executable())})
 	conn := k.sendHalf()
 	b.whileDead([]int{1}, func() { testenv.CloseAndThen(t, conn, "exit 1") })
-	k.expectError("has died")
+	k.expectAnswer(nil)
 }

@@ -25,18 +25,25 @@ import (
 )
 
 // Both programs send their standard input to h1, and print the answer's digest and the coflow's end. They fail half way if
-// the input ends in "fail".
+// the input ends in "fail". They give their word only for the answer "whole". After any other, their block must complain of
+// just that, which it does only if no connection has broken.
 
 const pythonBlock = `
 import hashlib, shufflefair, sys
-with shufflefair.Client().coflow() as c, c.connect("h1", 8080) as s:
-    print("connected", flush=True)
-    while part := sys.stdin.buffer.read1():
-        if part.endswith(b"fail"):
-            raise OSError("the disk has failed")
-        s.sendall(part)
-    s.shutdown(1)
-    print(hashlib.sha256(s.makefile("rb").read()).hexdigest())
+try:
+    with shufflefair.Client().coflow() as c, c.connect("h1", 8080) as s:
+        print("connected", flush=True)
+        while part := sys.stdin.buffer.read1():
+            if part.endswith(b"fail"):
+                raise OSError("the disk has failed")
+            s.sendall(part)
+        s.shutdown(1)
+        print(hashlib.sha256(answer := s.makefile("rb").read()).hexdigest())
+        if answer == b"whole":
+            c.confirm_received()
+except shufflefair.Error as error:
+    if "check the answer, and call confirm_received()" not in str(error):
+        raise
 print(c.state)
 `
 
@@ -57,7 +64,7 @@ func runGoBlock() {
 		goUploads(jobs, os.Args[1])
 		os.Exit(0)
 	}
-	ended := must(jobs.Coflow(context.Background(), "", func(s *client.Scope) error {
+	ended, err := jobs.Coflow(context.Background(), "", func(s *client.Scope) error {
 		conn := must(s.Connect("h1", serverPort))
 		defer conn.Close()
 		fmt.Println("connected")
@@ -69,9 +76,16 @@ func runGoBlock() {
 			must(conn.Write(part[:n]))
 		}
 		err := conn.CloseWrite()
-		fmt.Printf("%x\n", sha256.Sum256(must(io.ReadAll(conn))))
+		answer := must(io.ReadAll(conn))
+		fmt.Printf("%x\n", sha256.Sum256(answer))
+		if string(answer) == "whole" {
+			s.ConfirmReceived()
+		}
 		return err
-	}))
+	})
+	if err != nil && !strings.Contains(err.Error(), "check the answer, and call ConfirmReceived") {
+		panic(err)
+	}
 	fmt.Println(ended.State)
 	os.Exit(0)
 }
@@ -119,10 +133,15 @@ func (k block) accept(inPlace bool) *net.TCPConn {
 	return conn
 }
 
-func (k block) expectSuccess(answer []byte) {
+// expectAnswer wants no connection broken, and the coflow complete only if the program has given its word.
+func (k block) expectAnswer(answer []byte) {
 	k.Helper()
 	k.input.Close()
-	out, want := string(must(io.ReadAll(k.output))), fmt.Sprintf("%x\ncomplete\n", sha256.Sum256(answer))
+	state := client.Unverified
+	if string(answer) == "whole" {
+		state = client.Complete
+	}
+	out, want := string(must(io.ReadAll(k.output))), fmt.Sprintf("%x\n%v\n", sha256.Sum256(answer), state)
 	if err := k.command.Wait(); err != nil || !strings.HasSuffix(out, want) {
 		k.Errorf("%v: %s", err, out)
 	}
@@ -152,7 +171,7 @@ func (k block) echo(inPlace bool, midway func()) {
 	midway()
 	must(conn.Write(append(got, must(io.ReadAll(conn))...)))
 	k.check(conn.Close())
-	k.expectSuccess(sent)
+	k.expectAnswer(sent)
 }
 
 // sendHalf returns the server's end, which has read all that has been sent.
@@ -173,16 +192,21 @@ func (k block) expectReset(conn net.Conn) {
 func TestABlockCompletesInPlace(t *testing.T) {
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		start().echo(true, func() {})
+		k := start()
+		conn := k.sendHalf()
+		must(io.WriteString(conn, "whole"))
+		b.check(conn.Close())
+		k.expectAnswer([]byte("whole"))
 
 		// The server has spoken and closed long before its agent hears of the claim.
 		b.check(syscall.Kill(b.AgentPID(1), syscall.SIGSTOP))
-		k := start()
-		conn := k.accept(true)
+		k = start()
+		conn = k.accept(true)
 		must(io.WriteString(conn, "hello"))
 		b.check(conn.Close())
 		time.Sleep(time.Second)
 		b.check(syscall.Kill(b.AgentPID(1), syscall.SIGCONT))
-		k.expectSuccess([]byte("hello"))
+		k.expectAnswer([]byte("hello"))
 
 		start().echo(true, func() { b.check(must(b.Inject(b.ctx, fault.KillCoordinators, 0))()) })
 		start().echo(true, func() { b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))()) })
@@ -262,7 +286,7 @@ func TestABlockInAPodReachesAHost(t *testing.T) {
 	conn := must(b.servers[1].Accept())
 	must(io.WriteString(conn, "hello"))
 	b.check(conn.Close())
-	k.expectSuccess([]byte("hello"))
+	k.expectAnswer([]byte("hello"))
 }
 
 func TestHowAPythonBlockEndsInPlace(t *testing.T) {
@@ -325,5 +349,5 @@ func TestABlockReachesAServerBehindATranslatedPort(t *testing.T) {
 	b.translateServersPort()
 	k := b.startBlock([]string{must(os.Executable())})
 	b.check(k.accept(true).Close())
-	k.expectSuccess(nil)
+	k.expectAnswer(nil)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 )
 
 // That every written byte was read makes a coflow complete only if each program has ended its own stream.
@@ -25,24 +24,6 @@ func (cl *claim) noteEndOfWrites(st clamp.State) {
 		return
 	}
 	cl.doubt(cl.CutShort)
-}
-
-// awaitsFate reports whether a program that has closed its socket may still turn out to have done so on its way out.
-// A block's own end needs no such wait, since it leaves only on the job's word.
-func (s *sender) awaitsFate(st clamp.State) bool {
-	cl, c := s.claim, s.claim.conn
-	if !cl.isJudged() || cl.Ours && cl.Reserved || cl.CutShort != "" || !st.Has(clamp.Shut|clamp.FinSent) {
-		return false
-	}
-	switch deaths.FateAfterClose(c.Namespace(), c.Local, c.Tuple.Peer, cl.Reserved) {
-	case deaths.Undecided:
-		c.visitAt(c.service.locked.Now() + deaths.LookPeriod)
-		return true
-	case deaths.Failed:
-		cl.CutShort = "its program on " + c.service.node.Self.Name + " has died as it closed, and may have had more to write"
-		cl.doubt(cl.CutShort)
-	}
-	return false
 }
 
 // doubtIfUrgent is needed because TCP counts an urgent byte as read even if its program has skipped it.

@@ -141,27 +141,6 @@ func (v *Reservation) AwaitEnd(ctx context.Context) error {
 	}
 }
 
-// A FarName is how the server's host knows a claim.
-type FarName struct {
-	Serial uint64
-	Tuple  clamp.Tuple
-}
-
-// FarName follows a good AwaitClaim.
-func (v *Reservation) FarName() FarName {
-	return FarName{v.claim.Serial, v.claim.name().tuple.Mirror()}
-}
-
-// ServerOfClaim returns the addresses of a socket that another host has claimed, and whether the kernel has destroyed it.
-func (s *Service) ServerOfClaim(id coflow.ID, name FarName, from coflow.Host) (tuple clamp.Tuple, destroyed, found bool) {
-	s.agent.WithLock(func() {
-		if cl := s.byName[claimName{name.Tuple, name.Serial, from}]; cl != nil && cl.ticket.Coflow == id {
-			tuple, destroyed, found = cl.conn.Tuple, cl.conn.State().Has(clamp.Abandoned), true
-		}
-	})
-	return tuple, destroyed, found
-}
-
 // abandonIfGone stops waiting for a program to read what is left in an ended connection that it has given up. It may keep the
 // socket open for long, and no tracepoint shows that a disconnect has emptied it.
 func (v *Reservation) abandonIfGone() error {

@@ -77,7 +77,7 @@ func (s *sender) follow(st clamp.State) {
 			return
 		}
 	}
-	if s.stage == draining && (st.Acked.Since(s.end(st)) >= 0 || cl.sentOffset(st.Acked, st) > cl.Size+1 || st.Has(clamp.Gone)) && !s.awaitsFate(st) {
+	if s.stage == draining && (st.Acked.Since(s.end(st)) >= 0 || cl.sentOffset(st.Acked, st) > cl.Size+1 || st.Has(clamp.Gone)) {
 		s.stage = finished
 	}
 	if s.stage == draining && !s.isSent && st.Sent.Since(s.end(st)) >= 0 {
@@ -107,7 +107,7 @@ func (s *sender) announceEnd(st clamp.State) {
 	cl, c := s.claim, s.claim.conn
 	sentAll := s.isSent || st.Has(clamp.Shut) && st.Sent == st.Written // A FIN waits behind bytes that have timed out.
 	cutsAnswerShort := cl.Ours && !cl.closed && (cl.receiver == nil || !cl.receiver.finished)
-	if sentAll && s.stage != finished && s.flow != nil && cl.isJudged() && !cutsAnswerShort && c.hasCome(c.recovery.sentAt+recoveryPeriod) && !s.awaitsFate(st) {
+	if sentAll && s.stage != finished && s.flow != nil && cl.isJudged() && !cutsAnswerShort && c.hasCome(c.recovery.sentAt+recoveryPeriod) {
 		s.drain()
 		s.finDue = st.Has(clamp.Shut | clamp.FinSent)
 		if s.flow.ending == s.ending(st) {

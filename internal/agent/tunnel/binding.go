@@ -282,7 +282,7 @@ func (c *pooled) send(l *binding, out *stream.Writer) error {
 		}
 		if err == io.EOF {
 			if err = c.socket.checkNotReset(); err == nil {
-				l.died.Store(deaths.Ended(c.socket.conn, true, false) || deaths.MayGoUnseen())
+				l.died.Store(deaths.Ended(c.socket.conn))
 				c.closeAfterBindings(&Error{c.socket.fault, closedByProgram})
 				c.endBinding(l, new(c.relayed))
 				break
@@ -407,7 +407,7 @@ func (l *binding) hasLateBytes(written uint64) bool {
 // awaitRelease waits up to nextRequestGrace for the owner's order, or the client's close.
 func (c *pooled) awaitRelease(l *binding) {
 	for until := time.Now().Add(nextRequestGrace); l.releasedAt.Load() == nil; {
-		if c.socket.hungUp() && c.socket.checkNotReset() == nil && !deaths.Ended(c.socket.conn, true, false) {
+		if c.socket.hungUp() && c.socket.checkNotReset() == nil && !deaths.Ended(c.socket.conn) {
 			l.releasedAt.CompareAndSwap(nil, &l.sent)
 		} else if time.Now().After(until) || !clock.Pause(c.ctx, nextRequestGrace/30) {
 			reading, cancel := context.WithTimeout(c.ctx, parkGrace) // The agent may have stood still, with the order unread.

@@ -25,6 +25,7 @@ type Tunnel struct {
 	request  net.Conn
 	body     io.Closer
 	events   *json.Decoder
+	lingers  bool
 }
 
 func (c Caller) client() *http.Client {
@@ -80,7 +81,7 @@ func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tunnel{request: request, body: answer.Body, events: json.NewDecoder(answer.Body)}
+	t := &Tunnel{request: request, body: answer.Body, events: json.NewDecoder(answer.Body), lingers: r.Linger}
 	first, err := t.Next()
 	if err == nil && first.Kind == Listening {
 		t.Address = net.JoinHostPort(first.Host, strconv.Itoa(first.Port))
@@ -106,12 +107,15 @@ func (t *Tunnel) Next() (e Event, err error) {
 	return e, err
 }
 
-// Shut is like Close, but Next goes on for about a second to tell how the port and its connections end.
+// Shut is like Close, but Next goes on to tell how the port and its connections end: for about a second, or with
+// Request.Linger until they have.
 func (t *Tunnel) Shut() {
 	if request, is := t.request.(*net.TCPConn); is {
 		request.CloseWrite()
 	}
-	time.AfterFunc(2*shutGrace, t.Close) // The agent may be paused.
+	if !t.lingers {
+		time.AfterFunc(2*shutGrace, t.Close) // The agent may be paused.
+	}
 }
 
 // Close takes no more connections. Those that are open go on.

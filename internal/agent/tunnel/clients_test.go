@@ -53,7 +53,8 @@ func TestTheGoClientsCoflow(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return conn.Close()
+		_ = conn.CloseWrite() // The refusal can overtake this too.
+		return nil
 	})
 	if broken, _ := errors.AsType[*client.TunnelError](err); broken == nil || broken.Code != "target_failed" {
 		t.Errorf("with no server: %v", err)

@@ -65,7 +65,7 @@ func TestGosCoflowResetsWhatAFailedJobHasClosed(t *testing.T) {
 	}
 }
 
-// The job closes its connection, and goes on with a copy from File, as one does that hands it to a command.
+// The job goes on with a copy from File, as one does that hands it to a command.
 func TestGosCoflowEndsACopyOfAConnection(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
@@ -76,35 +76,28 @@ func TestGosCoflowEndsACopyOfAConnection(t *testing.T) {
 		whole bool
 	}{
 		{"the copy stays open", func(conn *client.Conn, copied *os.File, _ *net.TCPConn) error {
-			conn.Close()
 			must(copied.WriteString("hello"))
-			return nil
+			return errors.Join(conn.CloseWrite(), conn.Close())
 		}, true},
-		{"both stay open, and block", func(_ *client.Conn, copied *os.File, _ *net.TCPConn) error {
+		{"both stay open, and block", func(conn *client.Conn, copied *os.File, _ *net.TCPConn) error {
 			copied.Fd()
 			must(copied.WriteString("hello"))
-			return nil
+			return conn.CloseWrite()
 		}, true},
 		{"the copy reads the answer", func(conn *client.Conn, copied *os.File, far *net.TCPConn) error {
-			conn.Close()
 			must(far.Write([]byte("go")))
-			time.Sleep(200 * time.Millisecond)
-			copied.SetDeadline(time.Now().Add(10 * time.Second))
-			if _, err := io.ReadFull(copied, make([]byte, 2)); err != nil {
-				return err
-			}
+			must(io.ReadFull(copied, make([]byte, 2)))
 			must(copied.WriteString("hello"))
-			return copied.Close()
+			return errors.Join(copied.Close(), conn.CloseWrite())
 		}, true},
-		{"the job fails after the server's last word", func(conn *client.Conn, copied *os.File, far *net.TCPConn) error {
-			must(far.Write([]byte("go")))
-			far.CloseWrite()
-			must(io.ReadAll(conn))
-			conn.Close()
+		{"the job closes its own, and the copy stays open", func(conn *client.Conn, copied *os.File, _ *net.TCPConn) error {
 			must(copied.WriteString("he"))
-			copied.Close()
-			time.Sleep(300 * time.Millisecond) // A clean end would reach the server before the coflow is cancelled.
-			return errors.New("the disk has failed")
+			conn.Close()
+			return nil
+		}, false},
+		{"the job closes only the copy", func(_ *client.Conn, copied *os.File, _ *net.TCPConn) error {
+			must(copied.WriteString("he"))
+			return copied.Close()
 		}, false},
 		{"the job gives the connection up", func(conn *client.Conn, _ *os.File, _ *net.TCPConn) error {
 			conn.SetLinger(0)
@@ -125,6 +118,9 @@ func TestGosCoflowEndsACopyOfAConnection(t *testing.T) {
 					arrived <- "a reset"
 				}
 			}()
+			if c.whole { // The block cannot see what a copy reads.
+				defer s.ConfirmReceived()
+			}
 			return c.job(conn, copied, far)
 		})
 		want := map[bool]string{true: "hello", false: "a reset"}[c.whole]
@@ -164,13 +160,11 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 				}
 				if confirms { // Only the job can tell TLS's closing message to a closed socket from a lost upload.
 					s.ConfirmReceived()
-				} else {
-					s.AcceptBroken()
 				}
 				return nil
 			})
-			if confirms && cf.State != client.Complete {
-				t.Errorf("%s: after ConfirmReceived the coflow is %v: %s", way, cf.State, cf.Reason)
+			if (confirms || way != "DisableKeepAlives") && cf.State != client.Complete {
+				t.Errorf("%s: with ConfirmReceived %v the coflow is %v: %s", way, confirms, cf.State, cf.Reason)
 			}
 			if err != nil {
 				failures = append(failures, err)

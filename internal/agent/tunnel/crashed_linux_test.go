@@ -1,107 +1,114 @@
 package tunnel_test
 
+// A server that closes its socket as it fails looks like one that has finished. Its peer reads what it would in TCP, at once,
+// and only the job's word completes the coflow.
+
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
 	"os/exec"
-	"syscall"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-func TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel(t *testing.T) {
-	testenv.Need(t, "python3")
-	needDeaths(t)
-	b := newTestbed(t)
-	target := b.listenPlain(allowedPort)
-	b.expectCrashToReset(target, "1 / 0")
-	b.expectCrashToReset(target, "import signal; signal.signal(15, print); s.shutdown(1); 1 / 0") // QF1
+// startServer gives a process the only descriptor of a listener at allowedPort, as its number 3.
+func (b *testbed) startServer(server *exec.Cmd) {
+	target := b.listenPlain(allowedPort).(*net.TCPListener)
+	defer target.Close()
+	server.ExtraFiles = []*os.File{must(target.File())}
+	defer server.ExtraFiles[0].Close()
+	b.check(server.Start())
+	b.Cleanup(func() {
+		_ = server.Process.Kill()
+		_ = server.Wait()
+	})
 }
 
-func (b *testbed) expectCrashToReset(target net.Listener, crash string) {
-	near, far := b.connect(b.open(b.request()), target)
-	server := exec.CommandContext(b.ctx, "python3", "-c", "import socket, sys; s = socket.socket(fileno=3); s.send(b'half'); sys.stdin.read(); "+crash)
-	server.ExtraFiles = []*os.File{must(far.File())}
-	input := must(server.StdinPipe())
-	b.check(errors.Join(server.Start(), server.ExtraFiles[0].Close(), far.Close()))
-	time.Sleep(500 * time.Millisecond) // A child that another test has just forked holds the socket until it execs.
-	b.check(input.Close())
-	_ = server.Wait() // It tells of the exception.
-	if _, err := io.ReadAll(near); err == nil {
-		b.Error("the client read a clean end after", crash)
-	}
+func (b *testbed) startPythonServer(script string) {
+	testenv.Need(b.T, "python3")
+	b.startServer(exec.Command("python3", "-c", "import socket; listener = socket.socket(fileno=3); listener.setblocking(True)"+script))
 }
 
-func needDeaths(t *testing.T) {
-	t.Parallel()
-	if err := deaths.Watch(); err != nil {
-		testenv.Missing(t, err)
-	}
-}
-
-func TestOnlyItsOwnFailureTakesBackAProgramsClose(t *testing.T) {
-	needDeaths(t)
-	b := newTestbed(t)
-	target := b.listenPlain(allowedPort)
-	for ending, fails := range map[string]bool{"exit 1": true, "exit 0": false, "kill -9 $$": false} {
-		near, far := b.connect(b.open(b.request()), target)
-		testenv.CloseAndThen(t, near, ending)
-		if _, err := io.ReadAll(far); (err != nil) != fails {
-			t.Errorf("after %q the server read to %v", ending, err)
+// expectNoWord runs a block that reads a server's answer to its end, and takes whatever it got for whole.
+func (b *testbed) expectNoWord(server string) {
+	b.Helper()
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		conn := must(s.Connect("h1", allowedPort))
+		defer conn.Close()
+		b.check(conn.CloseWrite())
+		if got, err := io.ReadAll(conn); string(got) != "half" || err != nil {
+			b.Errorf("%s: the job read %q and then %v, want what TCP shows", server, got, err)
 		}
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "call ConfirmReceived") || must(b.job.Get(b.ctx, cf.ID)).State != client.Unverified {
+		b.Errorf("%s: the block gave %v, and its coflow is %v", server, err, cf.State)
 	}
 }
 
-// This is also what is left of QF1.
-func TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "GB1", Symptom: "a clean end", Parallel: true}) {
-		return
-	}
+// GB1 and QF1.
+func TestAPythonServerThatFailsAsItClosesCompletesNoBlock(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t)
-	near, far := b.connect(b.open(b.request()), b.listenPlain(allowedPort))
-	testenv.CloseAndThen(t, far, "sleep 3; exit 1")
-	if _, err := io.ReadAll(near); err == nil {
-		t.Error("the client read a clean end")
+	for _, failure := range []string{"1 / 0", "import time; time.sleep(3); 1 / 0"} {
+		b.startPythonServer(`
+with listener.accept()[0] as s:
+    listener.close()
+    s.recv(1)
+    s.sendall(b"half")
+    s.shutdown(1)
+` + failure)
+		b.expectNoWord(failure)
 	}
 }
 
-// QF1. On crowded cores a server can take too long over its exit, which is left of GB1.
-func TestAGoServerThatPanicsResetsItsTunnel(t *testing.T) {
+// QF1. Every try must end so.
+func TestAGoServerThatPanicsCompletesNoBlock(t *testing.T) {
 	const isServer = "SHUFFLEFAIR_TEST_PANICS"
 	if os.Getenv(isServer) != "" {
 		conn := must(must(net.FileListener(os.NewFile(3, ""))).Accept())
 		defer conn.Close()
+		must(io.ReadAll(conn))
 		must(conn.Write([]byte("half")))
 		panic("the other half is missing")
 	}
-	needDeaths(t)
+	t.Parallel()
 	b := newTestbed(t)
-	entrance := b.open(b.request())
-	for range 50 {
+	for range 10 {
 		server := exec.Command(must(os.Executable()), "-test.run=^"+t.Name()+"$")
 		server.Env = append(os.Environ(), isServer+"=1")
 		b.startServer(server)
-		if _, err := io.ReadAll(b.own(must(net.Dial("tcp", entrance.Address)))); errors.Is(err, syscall.ECONNRESET) {
-			must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
-			b.expectFailure("has died")
-			return
-		}
+		b.expectNoWord("a panic")
 	}
-	t.Error("every client read a clean end")
 }
 
-// The job knows its answer's length. The agent can miss the exit, so there are several servers.
-func TestAServerThatFailsAfterAWholeAnswerFailsNoBlock(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QG4", Symptom: "has died", Parallel: true}) {
-		return
+// GB1.
+func TestAProgramsCloseStandsAndCompletesNothingWhateverFollows(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listenPlain(allowedPort)
+	for _, ending := range []string{"exit 1", "exit 0", "kill -9 $$", "sleep 3; exit 1"} {
+		b.coflow = b.register()
+		near, far := b.connect(b.open(b.request()), target)
+		testenv.CloseAndThen(t, far, ending)
+		if err := <-endOf(near); err != nil {
+			t.Errorf("after %q the client read to %v", ending, err)
+		}
+		b.expectAllRead(b.coflow)
+		if cf := must(b.job.Get(b.ctx, b.coflow.ID)); cf.State != client.Unverified {
+			t.Errorf("after %q the coflow is %v", ending, cf.State)
+		}
 	}
-	needDeaths(t)
+}
+
+// QG4. The job knows its answer's length.
+func TestAServerThatFailsAfterAWholeAnswerFailsNoBlock(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t)
 	for range 10 {
 		b.startPythonServer(`
@@ -111,20 +118,17 @@ with listener.accept()[0] as s:
     s.recv(1)
 os._exit(143)
 `)
-		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			_, err := io.ReadFull(must(s.Connect("h1", allowedPort)), make([]byte, len("whole")))
-			return err
+		b.expectBlockCompletes(func(s *client.Scope) error {
+			conn := must(s.Connect("h1", allowedPort))
+			must(io.ReadFull(conn, make([]byte, len("whole"))))
+			return conn.CloseWrite()
 		})
-		b.check(err)
 	}
 }
 
-// A pool looks for its server's close before it reuses a connection.
+// QJ2. A pool looks for its server's close before it reuses a connection.
 func TestAClientCanSeeItsServersCloseAtOnce(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QJ2", Symptom: "was held back", Parallel: true}) {
-		return
-	}
-	needDeaths(t)
+	t.Parallel()
 	b := newTestbed(t)
 	entrance, target := b.open(b.request()), b.listenPlain(allowedPort)
 	for range 20 {
@@ -137,4 +141,38 @@ func TestAClientCanSeeItsServersCloseAtOnce(t *testing.T) {
 		}
 	}
 	t.Error("every close was held back")
+}
+
+// QG3.
+func TestABlockWaitsForASerialServerThatIsAtWork(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	b.startPythonServer(`
+import time
+for work in 9, 0:
+    with listener.accept()[0] as s:
+        s.recv(5, socket.MSG_WAITALL)
+        time.sleep(work)
+        if not work:
+            s.sendall(b"!")
+`)
+	out, err := b.runBlocks(`
+import asyncio, shufflefair
+async def upload(c):
+    _, writer = await asyncio.open_connection(sock=c.connect("h1", 8080))
+    writer.write(b"whole")
+    writer.write_eof()
+    writer.close()
+    await writer.wait_closed()
+with shufflefair.Client().coflow() as c:
+    asyncio.run(upload(c))
+    with c.connect("h1", 8080) as s:
+        s.sendall(b"whole")
+        s.recv(1)
+print(c.state)
+`)
+	if string(out) != "complete\n" {
+		t.Errorf("the job gave %v: %s", err, out)
+	}
 }

@@ -151,6 +151,7 @@ func TestAGoBlockStartsWithNoCoordinator(t *testing.T) {
 		must(conn.Write([]byte("early")))
 		b.check(conn.CloseWrite())
 		_, err := io.ReadAll(conn)
+		s.ConfirmReceived() // The sink closes only once it has read everything.
 		return errors.Join(err, revive())
 	}, client.UntilDelivered()))
 	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete || ended.Service != 5 {

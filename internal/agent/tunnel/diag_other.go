@@ -19,10 +19,6 @@ func userOfOutgoing(from, to netip.AddrPort) (uint32, error) { return UserOf(fro
 
 func stateOf(*net.TCPConn) (ownState, error) { return ownState{}, errors.ErrUnsupported }
 
-func viewOf(_, _ netip.AddrPort, _ uint32, _ bool) (ServerView, error) {
-	return ServerView{}, errServerHidden
-}
-
 func (*socket) searchInterfaces() {}
 
 func (*socket) watchWindow(syscall.RawConn, *intake) {}

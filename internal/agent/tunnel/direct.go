@@ -125,9 +125,7 @@ func (s *Service) ServeDirect(ctx context.Context, r Request, by Claimant, tell 
 	counted.End(err) // Its server may have written.
 	release()
 	if err == nil {
-		handle := newHandle()
-		defer s.takeQuestions(handle, question{r.Ticket, peer.Name, header{verb: ask, claim: reserved.FarName()}})()
-		tell(Event{Kind: Accepted, From: from, Handle: handle})
+		tell(Event{Kind: Accepted, From: from})
 		err = reserved.AwaitEnd(ctx)
 	}
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/agent"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -30,7 +28,6 @@ type entrance struct {
 	events  chan Event   // closed when all is over
 	missed  atomic.Int64 // events that found no room
 	endTurn func()       // lets the next port open, if this one is for a single connection
-	handle  string       // of that connection
 }
 
 // maxEvents is how far an owner may fall behind before it misses some. The log has refusals too.
@@ -48,7 +45,9 @@ func (s *Service) ServeEntrance(ctx context.Context, r Request, owner uint32, te
 	}
 	local := e.port.address()
 	graceOver := make(chan struct{})
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutGrace, func() { close(graceOver) }) })()
+	if !r.Linger {
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(shutGrace, func() { close(graceOver) }) })()
+	}
 	for event, more := (Event{Kind: Listening, Host: local.IP.String(), Port: local.Port, Entrance: s.node.Self.Name}), true; more; {
 		event.Missed = e.missed.Load()
 		if event.Kind == Closed && errors.Is(context.Cause(e.open), context.Canceled) {
@@ -80,7 +79,6 @@ func (s *Service) openEntrance(ctx context.Context, r Request, owner uint32) (_ 
 	e.open, e.shut = context.WithCancelCause(ctx)
 	e.endTurn = func() {}
 	if r.Once {
-		e.handle = newHandle()
 		e.endTurn = s.agent.AwaitTunnelTurn(ctx, ticket)
 	}
 	// It is listed before the hold is taken, so that no seal can fall between the two.
@@ -215,20 +213,15 @@ func (e *entrance) serve() {
 		if e.request.Once {
 			e.port.stopTaking()
 		}
-		stopQuestions := e.takeQuestions(e.handle, question{})
 		e.notify(Accepted, conn, nil)
 		connections.Go(func() {
-			defer stopQuestions()
 			defer conn.Close()
 			err := e.count(e.carry(conn))
-			if err == nil && e.mayMissClientsDeath() {
-				counted.End(agent.Doubt{Why: errClientUnwitnessed})
-			}
 			counted.End(err)
-			if err != nil && !isUnwitnessed(err) {
+			if err != nil {
 				e.notify(Broken, conn, err)
 			} else {
-				e.notify(Finished, conn, err)
+				e.notify(Finished, conn, nil)
 			}
 		})
 		if e.request.Once {
@@ -237,9 +230,6 @@ func (e *entrance) serve() {
 		}
 	}
 }
-
-// mayMissClientsDeath is false for a block, whose death resets its sockets.
-func (e *entrance) mayMissClientsDeath() bool { return !e.request.Direct && deaths.MayGoUnseen() }
 
 // refuse resets a connection that has not passed admit.
 func (e *entrance) refuse(conn *net.TCPConn, why error) {
@@ -260,12 +250,7 @@ func (e *entrance) notify(kind Kind, conn net.Conn, why error) {
 	if conn != nil {
 		event.From = conn.RemoteAddr().String()
 	}
-	if kind == Accepted {
-		event.Handle = e.handle
-	}
-	if kind == Finished {
-		event.Unwitnessed, event.ClientUnwitnessed = why != nil, e.mayMissClientsDeath()
-	} else if why != nil {
+	if why != nil {
 		event.Error = *WithCode(why)
 	}
 	select {
@@ -310,8 +295,6 @@ func (e *entrance) carryAs(h header, conn *net.TCPConn, intake *intake) (answere
 	if err != nil {
 		return false, err
 	}
-	e.takeQuestions(e.handle, question{h.ticket, e.to, header{verb: ask, after: pair.key.Flow}})
 	client := newSocket(conn, ClientFailed, intake)
-	client.ofBlock = e.request.Direct
 	return true, outcome(splice(ctx, cancel, client, in, pair.out), client.mayBeWhole)
 }

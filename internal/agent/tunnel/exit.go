@@ -89,8 +89,6 @@ func (s *Service) connect(key coflow.FlowKey, from string, h header) (err error)
 	if h.verb == keep {
 		return s.keep(&pooledExit{pooled: pooled{ctx: ctx, cancel: cancel, socket: dial.target, slot: place}, from: from, key: key.Flow}, key, h, ticket)
 	}
-	s.dials.Store(key, dial)
-	defer s.dials.Delete(key)
 	in, back, err := s.answer(ctx, cancel, key, from, h)
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func (b *testbed) forwardArgs(host string) []string {
 	}
 }
 
-// forward runs the command on a host. Interrupting it returns its coflow, once that has ended as wanted.
+// forward runs the command on a host. Interrupting it returns its coflow, once that has ended as wanted, by cluster.Judged.
 // The command must exit 1 if that is a failure, and 0 otherwise.
 func (b *testbed) forward(host string, want client.State, flags ...string) (address string, interrupt func() client.Coflow) {
 	return b.forwardExpecting(host, want, want == client.Failed, flags...)
@@ -59,7 +59,7 @@ func (b *testbed) forwardExpecting(host string, want client.State, complains boo
 			b.Errorf("forward exited %d on %s", code, host)
 		}
 		cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID)
-		if cf.State != want {
+		if cluster.Judged(cf) != want {
 			b.Errorf("the coflow is %v (%v), want it %v", cf.State, err, want)
 		}
 		return cf
@@ -68,8 +68,8 @@ func (b *testbed) forwardExpecting(host string, want client.State, complains boo
 
 func TestForwardsOnTwoHostsShareAName(t *testing.T) {
 	b := newTestbed(t)
-	_, interruptFirst := b.forward("h0", client.Complete)
-	_, interruptSecond := b.forward("h1", client.Complete)
+	_, interruptFirst := b.forward("h0", allRead)
+	_, interruptSecond := b.forward("h1", allRead)
 	if first, second := interruptFirst(), interruptSecond(); first.ID != second.ID {
 		t.Errorf("they had the coflows %d and %d", first.ID, second.ID)
 	}
@@ -78,7 +78,7 @@ func TestForwardsOnTwoHostsShareAName(t *testing.T) {
 func TestAForwardThatCannotStartLeavesANamedCoflowOpen(t *testing.T) {
 	b := newTestbed(t)
 	const taken = "9000"
-	_, interrupt := b.forward("h0", client.Complete, "--listen", taken)
+	_, interrupt := b.forward("h0", allRead, "--listen", taken)
 	if cli.Run(b.ctx, append(b.forwardArgs("h0"), "--listen", taken), nil, io.Discard, io.Discard) == 0 {
 		t.Error("it opened a port that was taken")
 	}
@@ -100,32 +100,13 @@ func (b *testbed) uploadThrough(address string, target net.Listener) {
 	near.Close()
 }
 
-// The agent dies between the port's closing and the seal, so only the command knows that its connections have finished.
-func TestAForwardsWordOutlivesItsAgent(t *testing.T) {
+func TestAForwardWithNoCommandGivesNoWord(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	ctx, interrupt := context.WithCancel(b.ctx)
-	defer interrupt()
-	out, stdout := io.Pipe()
-	notes, stderr := io.Pipe()
-	exit := make(chan int, 1)
-	go func() {
-		defer stderr.Close()
-		exit <- cli.Run(ctx, b.forwardArgs("h0"), nil, stdout, stderr)
-	}()
-	var opened struct{ Address string }
-	must(0, json.NewDecoder(out).Decode(&opened))
-	go io.Copy(io.Discard, out)
-	defer stdout.Close()
-	b.uploadThrough(opened.Address, b.listen(allowedPort))
-	for lines := bufio.NewScanner(notes); lines.Scan() && !strings.HasPrefix(lines.Text(), "finished"); {
-	}
-	interrupt()
-	must(notes.Read(make([]byte, 1))) // The command stands still in the middle of its line "closed".
-	b.restart(0)
-	must(io.Copy(io.Discard, notes))
-	if cf, err := b.job.Wait(b.ctx, must(b.job.Find(b.ctx, "", "forwarded")).ID); <-exit != 0 || cf.State != client.Complete {
-		t.Errorf("the coflow is %v (%v)", cf.State, err)
+	address, interrupt := b.forward("h0", allRead)
+	b.uploadThrough(address, b.listen(allowedPort))
+	if cf := interrupt(); cf.State != client.Unverified {
+		t.Errorf("the coflow is %v", cf.State)
 	}
 }
 

@@ -5,13 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"strconv"
 	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
-	"github.com/shufflefair/shufflefair/internal/agent/inplace"
-	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
@@ -24,7 +21,6 @@ const (
 	keep   verb = agent.KeepHeader   // "keep PORT TICKET": the same, for a pooled one
 	follow verb = agent.FollowHeader // "follow FLOW TICKET": the forward flow of the binding after the one whose forward flow was FLOW
 	back   verb = host.Back          // "back FLOW": the reverse flow that answers FLOW
-	ask    verb = "ask"              // "ask FLOW", or in place "ask SERIAL SERVER CLIENT": see ViewServer. An agent of protocol 12 refuses it.
 )
 
 // A header opens one of a connection's two flows.
@@ -33,7 +29,6 @@ type header struct {
 	port   uint16
 	after  coflow.FlowID
 	ticket string
-	claim  inplace.FarName
 	// insists adds insistWord to a dial that a draining exit has refused. One of protocol 12 just refuses it again.
 	insists bool
 }
@@ -41,11 +36,8 @@ type header struct {
 const insistWord = "despite-drain"
 
 func (h header) String() string {
-	if h.claim.Serial != 0 {
-		return fmt.Sprint(h.verb, " ", h.claim.Serial, h.claim.Tuple.Local, h.claim.Tuple.Peer)
-	}
 	switch h.verb {
-	case back, ask:
+	case back:
 		return fmt.Sprintf("%s %d", h.verb, h.after)
 	case follow:
 		return fmt.Sprintf("%s %d %s", h.verb, h.after, h.ticket)
@@ -73,14 +65,8 @@ func parseHeader(text string) (header, error) {
 		return header{verb: v, port: uint16(number), ticket: words[2], insists: insists}, nil
 	case len(words) == 3 && v == follow && isFlow:
 		return header{verb: v, after: coflow.FlowID(number), ticket: words[2]}, nil
-	case len(words) == 2 && (v == back || v == ask) && isFlow:
+	case len(words) == 2 && v == back && isFlow:
 		return header{verb: v, after: coflow.FlowID(number)}, nil
-	case len(words) == 4 && v == ask && number != 0:
-		server, badServer := netip.ParseAddrPort(words[2])
-		client, badClient := netip.ParseAddrPort(words[3])
-		if badServer == nil && badClient == nil {
-			return header{verb: v, claim: inplace.FarName{Serial: number, Tuple: clamp.Tuple{Local: server, Peer: client}}}, nil
-		}
 	}
 	return header{}, errBadHeader
 }

@@ -14,7 +14,6 @@ func FuzzHeader(f *testing.F) {
 	f.Add(header{verb: follow, after: newFlowID(), ticket: "sft1abc"}.String())
 	f.Add(header{verb: back, after: newFlowID()}.String())
 	f.Add(header{verb: dial, port: 7337, ticket: "sft1abc", insists: true}.String())
-	f.Add(header{verb: ask, after: newFlowID()}.String())
 	f.Add("ask 7 10.0.0.1:80 [::1]:5")
 	f.Add("back 0")
 	f.Add("dial 65536 x")

@@ -42,6 +42,7 @@ def block():
             s.sendall(bytes(1000))
             s.shutdown(socket.SHUT_WR)
             s.recv(1)
+        c.confirm_received()  # The sink closes only once it has read everything.
         sent.release()
     return c.id
 pool, blocks = concurrent.futures.ThreadPoolExecutor(40), []
@@ -169,6 +170,7 @@ with shufflefair.Client().coflow(until="delivered") as c, c.connect("h1", 8080) 
     s.sendall(bytes(%d))
     s.shutdown(socket.SHUT_WR)
     s.recv(1)
+    c.confirm_received()
     cue()
 print(c.id, end="")`, size), func() error {
 				sent <- nil
@@ -206,6 +208,9 @@ func TestAGoBlockSitsOutARestartOfItsAgent(t *testing.T) {
 		if err == nil {
 			_, err = conn.Write([]byte("later"))
 		}
+		if err == nil {
+			err = conn.CloseWrite()
+		}
 		return err
 	})
 	b.check(<-restarted)
@@ -229,6 +234,7 @@ with shufflefair.Client().coflow(until="delivered") as c, c.connect("h1", 8080) 
     s.sendall(b"later")
     s.shutdown(socket.SHUT_WR)
     s.recv(1)
+    c.confirm_received()
     cue()
 `, restart, revive)
 	if err != nil {

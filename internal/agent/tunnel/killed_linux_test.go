@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -36,74 +35,29 @@ func TestAKilledProgramsTunnelIsReset(t *testing.T) {
 	}
 }
 
-func TestAnAgentWithNoCapabilityResetsAKilledProgramsTunnel(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T322", Symptom: "a clean end", Parallel: true}) || ranWithoutCapabilities(t) {
+// Such an agent cannot tell a killed program's end from any other, so the peer reads what it would in TCP.
+func TestAKillThatNoAgentSeesMakesNoCompleteCoflow(t *testing.T) {
+	t.Parallel()
+	if ranWithoutCapabilities(t) {
 		return
 	}
 	b := newTestbed(t)
-	near, far := b.connect(b.open(b.request()), b.listenPlain(allowedPort))
+	target := b.listenPlain(allowedPort)
+	near, far := b.connect(b.open(b.request()), target)
 	testenv.KillWith(t, near)
-	if _, err := io.ReadAll(far); err == nil {
-		t.Error("the server read a clean end")
-	}
-}
+	<-endOf(far)
+	b.expectState(b.coflow, allRead, client.Failed) // An ordinary user may have the capabilities.
 
-func TestAnAgentThatSeesNoDeathsVouchesForNoEnd(t *testing.T) {
-	t.Parallel()
-	if ranBlind(t) {
-		return
-	} else if !deaths.MayGoUnseen() {
-		testenv.Missing(t, "only root's tests distrust ends")
-	}
-	b := newTestbed(t)
-	target := b.listenPlain(allowedPort)
-	entrance := b.openOnce()
-	near, far := b.connect(entrance, target)
-	b.finishWell(entrance, near, far)
-	b.expectUnverified(b.coflow)
-
-	go func() {
-		for far, err := target.Accept(); err == nil; far, err = target.Accept() {
-			endOf(far)
-		}
-	}()
-	for python, reads := range map[string]bool{"pass": false, "s.recv(1)": true, "s.recvmsg(1)": true} {
-		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			conn := must(s.Connect("h1", allowedPort))
-			b.check(conn.CloseWrite())
-			if reads {
-				must(io.ReadAll(conn))
-			}
-			return nil
-		})
-		if (err != nil) != reads || reads && !strings.Contains(err.Error(), "CAP_PERFMON") {
-			t.Errorf("a Go job that reads the end (%v) gave %v", reads, err)
-		}
-		out, err := b.runBlocks("import shufflefair\nwith shufflefair.Client().coflow() as c, c.connect('h1', 8080) as s: s.sendall(b'part'); s.shutdown(1); " + python)
-		if (err != nil) != reads || reads && !strings.Contains(string(out), "CAP_PERFMON") {
-			t.Errorf("a Python job with %q gave %v: %s", python, err, out)
-		}
-	}
-}
-
-// QH7.
-func TestAForwardVouchesForNoEndThatMayBeADeath(t *testing.T) {
-	t.Parallel()
-	if ranBlind(t) {
-		return
-	} else if !deaths.MayGoUnseen() {
-		testenv.Missing(t, "only root's tests distrust ends")
-	}
-	b := newTestbed(t)
-	target := b.listenPlain(allowedPort)
-	address, interrupt := b.forward("h0", client.Unverified)
-	b.uploadThrough(address, target)
-	interrupt()
-
-	entrance := b.openOnce()
-	b.uploadThrough(entrance.Address, target)
-	b.expect(entrance, tunnel.Accepted, "")
-	if end := must(entrance.Next()); !end.ClientUnwitnessed {
-		t.Errorf("nothing says that the client's agent is blind: %+v", end)
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		b.check(near.CloseWrite())
+		must(io.ReadAll(far))
+		must(io.WriteString(far, "half"))
+		testenv.KillWith(t, far)
+		_, _ = io.ReadAll(near)
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "ConfirmReceived") || cf.State == client.Complete {
+		t.Errorf("a block whose server was killed gave %v, and its coflow is %v", err, cf.State)
 	}
 }

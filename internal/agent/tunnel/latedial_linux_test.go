@@ -17,7 +17,6 @@ func TestADialWhileItsPortClosesLeavesNoDoubt(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RG2", Symptom: "has dropped a segment", Parallel: true}) {
 		return
 	}
-	needDeaths(t)
 	b := newTestbed(t)
 	b.serveSink()
 	for met := false; !met; {

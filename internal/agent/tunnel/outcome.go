@@ -3,7 +3,6 @@ package tunnel
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -11,18 +10,6 @@ import (
 
 // A connection ends clean if both of its flows were acknowledged. One that a program has broken has lost bytes. This file
 // decides the rest: where an agent or a link has failed, bytes are lost only if this end can see that, and otherwise in doubt.
-
-// An agent that cannot see programs die knows that all was read that they wrote, but not that they had no more to write.
-const unwitnessedAdvice = ": give that agent CAP_BPF and CAP_PERFMON, or check the result and seal with received"
-
-var (
-	errClientUnwitnessed = &Error{Unconfirmed, "the client's agent cannot see whether it has died" + unwitnessedAdvice}
-	errServerUnwitnessed = &Error{Unconfirmed, "the server's agent cannot see whether it has died" + unwitnessedAdvice}
-)
-
-func isUnwitnessed(err error) bool {
-	return isUnconfirmed(err) && strings.Contains(err.Error(), errServerUnwitnessed.Message)
-}
 
 // A progress is how many bytes a program has certainly read, and how many it has written.
 type progress struct {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
@@ -243,18 +242,15 @@ func TestAScanOfAPortFailsNoCoflow(t *testing.T) {
 	b.expectAllRead(b.coflow)
 }
 
-// ranWithoutCapabilities runs root's test again with no capability, and reports whether it did. Its agents trust ends, so that
-// a coflow that does not complete shows some other fault.
-func ranWithoutCapabilities(t *testing.T) bool { return ranBlind(t, deaths.TrustVariable+"=1") }
-
-func ranBlind(t *testing.T, env ...string) bool {
+// ranWithoutCapabilities runs root's test again with no capability, and reports whether it did.
+func ranWithoutCapabilities(t *testing.T) bool {
 	const dropped = "SHUFFLEFAIR_TEST_NO_CAPABILITIES"
 	if os.Geteuid() != 0 || os.Getenv(dropped) != "" {
 		return false
 	}
 	testenv.Need(t, "setpriv")
 	again := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all", "--inh-caps=-all", must(os.Executable()), "-test.run=^"+t.Name()+"$")
-	again.Env = append(append(os.Environ(), env...), dropped+"=1")
+	again.Env = append(os.Environ(), dropped+"=1")
 	if out, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
@@ -366,8 +362,11 @@ func TestAStrangerAtItsPortFailsNoBlock(t *testing.T) {
 		}
 	}()
 	_, err := b.job.Coflow(b.ctx, "in-go", func(s *client.Scope) error {
-		_, err := s.Connect("h1", allowedPort)
-		return err
+		conn, err := s.Connect("h1", allowedPort)
+		if err != nil {
+			return err
+		}
+		return conn.CloseWrite()
 	})
 	if err != nil {
 		t.Error("Go:", err)

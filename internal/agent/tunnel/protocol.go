@@ -36,6 +36,8 @@ type Request struct {
 	AnyUser bool `json:"any_user,omitempty"` // and not only the user who asks
 	// Direct goes with Once, and says that the caller understands the event Direct.
 	Direct bool `json:"direct,omitempty"`
+	// Linger has the events go on after the port is shut, until its last connection has ended. Without it they stop after a second.
+	Linger bool `json:"linger,omitempty"`
 	// DespiteDrain is for an engine whose tasks cannot choose another host: a refusal would fail its job. It is off because
 	// such tunnels prolong a drain. It travels as DespiteDrainQuery, which an older agent ignores.
 	// See journal/bugs/clients/a-drain-failed-shuffles-through-tunnels.md.
@@ -70,12 +72,7 @@ type Event struct {
 	// Entrance comes with Listening, and is the cluster's name for this host, which the coflow's seal should name.
 	Entrance string `json:"entrance,omitempty"`
 	From     string `json:"from,omitempty"`   // the connection's address
-	Handle   string `json:"handle,omitempty"` // with the Accepted of a request with Once, for ViewServer
 	Missed   int64  `json:"missed,omitempty"` // how many of this entrance's events have been dropped so far, since its owner fell behind
-	// Unwitnessed comes with Finished if the server's end may be that of its death.
-	Unwitnessed bool `json:"unwitnessed,omitempty"`
-	// ClientUnwitnessed says the same of the client's end.
-	ClientUnwitnessed bool `json:"client_unwitnessed,omitempty"`
 	Error
 }
 

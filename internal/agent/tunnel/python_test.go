@@ -10,7 +10,7 @@ func TestAWriterThatWasGivenUpAfterAGreetingIsReset(t *testing.T) {
 	demandResetAfterAGreeting(t, "open('/no/such/file')")
 }
 
-func TestAConnectSendsNoHeldEndAfterAGreeting(t *testing.T) {
+func TestAWriterThatIsOnlyClosedAfterAGreetingIsReset(t *testing.T) {
 	demandResetAfterAGreeting(t, "writer.close(); await writer.wait_closed(); c.connect('h1', 8080); await asyncio.sleep(10); 1 / 0")
 }
 

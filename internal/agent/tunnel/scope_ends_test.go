@@ -1,11 +1,9 @@
 package tunnel_test
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"syscall"
@@ -14,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // uploadPart returns both ends of a connection from Connect, whose server has read a part.
@@ -23,6 +20,14 @@ func (b *testbed) uploadPart(s *client.Scope, target net.Listener) (*client.Conn
 	far := b.own(must(target.Accept()))
 	must(near.Write(make([]byte, part)))
 	must(io.ReadFull(far, make([]byte, part)))
+	return near, far
+}
+
+// exchangeForLibrary returns both ends of a library's connection that is idle.
+func (b *testbed) exchangeForLibrary(s *client.Scope, target net.Listener) (net.Conn, *net.TCPConn) {
+	near, far := b.sendPart(s, target)
+	must(far.Write([]byte{1}))
+	must(near.Read(make([]byte, 1)))
 	return near, far
 }
 
@@ -51,10 +56,8 @@ func TestAGoBlockThatKnowsOfAFailureEndsNothingCleanly(t *testing.T) {
 	} {
 		var ends []<-chan error
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			_, leftOpen := b.sendPart(s, target)
-			near, closed := b.sendPart(s, target)
-			near.Close()
-			ends = append(ends, endOf(leftOpen), endOf(closed))
+			_, idle := b.exchangeForLibrary(s, target)
+			ends = append(ends, endOf(idle))
 			spoil(b.uploadPart(s, target))
 			return nil
 		})
@@ -67,7 +70,6 @@ func TestAGoBlockThatKnowsOfAFailureEndsNothingCleanly(t *testing.T) {
 }
 
 func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
-	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -90,24 +92,107 @@ func TestATryThatAGoJobHasLeftBehindDoesNotEndCleanly(t *testing.T) {
 	}
 }
 
-func TestServersThatCloseByThemselvesNeedNoCloseWrite(t *testing.T) {
+func TestCloseAloneResetsAtOnceAndNamesTheRemedy(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		for i := range 4 {
+	for name, c := range map[string]struct {
+		answered bool
+		word     func(*client.Scope)
+		want     client.State
+	}{
+		"an upload":                    {false, func(*client.Scope) {}, client.Cancelled},
+		"an upload, AcceptBroken":      {false, (*client.Scope).AcceptBroken, client.Cancelled},
+		"an exchange":                  {true, func(*client.Scope) {}, client.Cancelled},
+		"an exchange, AcceptBroken":    {true, (*client.Scope).AcceptBroken, client.Unverified},
+		"an exchange, ConfirmReceived": {true, (*client.Scope).ConfirmReceived, client.Complete},
+	} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near, far := b.uploadPart(s, target)
-			if i < 2 {
-				defer near.Close()
-			}
-			if i%2 == 0 {
+			if c.answered {
 				must(far.Write([]byte{1}))
 				must(near.Read(make([]byte, 1)))
 			}
-			far.Close()
+			if err := near.Close(); (err == nil) != c.answered || err != nil && !strings.Contains(err.Error(), "call CloseWrite") {
+				t.Errorf("%s: Close gave %v", name, err)
+			}
+			b.expectReset("the server", far)
+			c.word(s)
+			return nil
+		})
+		if cf.State != c.want || (err != nil) != (c.want == client.Cancelled) || err != nil && !strings.Contains(err.Error(), "call CloseWrite") {
+			t.Errorf("%s: the call gave %v, and its coflow is %v", name, err, cf.State)
 		}
-		return nil
-	}))
+	}
+}
+
+func TestOnlyTheJobsWordCompletesABlockThatReadsAServersEnd(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	nothing := func(*client.Scope) {}
+	for name, c := range map[string]struct {
+		library, fails bool
+		word           func(*client.Scope)
+		want           client.State
+	}{
+		"no word":                    {false, true, nothing, client.Unverified},
+		"AcceptBroken":               {false, false, (*client.Scope).AcceptBroken, client.Unverified},
+		"ConfirmReceived":            {false, false, (*client.Scope).ConfirmReceived, client.Complete},
+		"a library, no word":         {true, false, nothing, client.Unverified},
+		"a library, ConfirmReceived": {true, false, (*client.Scope).ConfirmReceived, client.Complete},
+	} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			var near net.Conn
+			var far *net.TCPConn
+			if c.library {
+				near, far = b.exchangeForLibrary(s, target)
+			} else {
+				near, far = b.uploadPart(s, target)
+				b.check(near.(*client.Conn).CloseWrite())
+			}
+			b.check(far.Close())
+			must(io.ReadAll(near))
+			c.word(s)
+			return near.Close()
+		})
+		if cf.State != c.want || (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "call ConfirmReceived") {
+			t.Errorf("%s: the call gave %v, and its coflow is %v", name, err, cf.State)
+		}
+	}
+}
+
+func TestALibrarysConnectionEndsCleanlyOnlyIfItIsIdle(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	for name, c := range map[string]struct {
+		next func(net.Conn)
+		idle bool
+	}{
+		"it has had its answer":     {func(net.Conn) {}, true},
+		"it has asked again":        {func(near net.Conn) { must(near.Write([]byte{1})) }, false},
+		"its read has timed out":    {func(near net.Conn) { near.SetReadDeadline(time.Now()); near.Read(make([]byte, 1)) }, false},
+		"its upload's source fails": {func(near net.Conn) { io.Copy(near, iotest.ErrReader(errJob)) }, false},
+	} {
+		for _, closes := range []bool{true, false} {
+			var end <-chan error
+			cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+				near, far := b.exchangeForLibrary(s, target)
+				end = endOf(far)
+				if c.next(near); closes {
+					near.Close()
+					ended := make(chan error, 1)
+					ended <- <-end // It does not wait for the job.
+					end = ended
+				}
+				return nil
+			})
+			if read := <-end; (err == nil) != c.idle || (cf.State == client.Complete) != c.idle || errors.Is(read, syscall.ECONNRESET) == c.idle {
+				t.Errorf("%s, with Close %v: the call gave %v and %v, and the server read to %v", name, closes, cf.State, err, read)
+			}
+		}
+	}
 }
 
 func TestGosCloseWriteDoesNotEndAStreamThatWasCutShort(t *testing.T) {
@@ -161,37 +246,7 @@ func TestAFailedGoJobResetsAServerThatHasAnsweredAndReadsOn(t *testing.T) {
 	}
 }
 
-// A stalling connection stands for a process that loses its core within tls.Conn.Close.
-type stalling struct{ net.Conn }
-
-func (c stalling) Close() error {
-	time.Sleep(500 * time.Millisecond)
-	return c.Conn.Close()
-}
-
-func TestAStallInTheCloseOfTLSEndsNoFailedUploadCleanly(t *testing.T) {
-	t.Parallel()
-	b := newTestbed(t)
-	target := b.listen(allowedPort)
-	certified := httptest.NewTLSServer(nil)
-	defer certified.Close()
-	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-		var end <-chan error
-		_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			conn := tls.Client(stalling{must(s.Connect("h1", allowedPort))}, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
-			defer conn.Close()
-			end = endOf(tls.Server(b.own(must(target.Accept())), certified.TLS))
-			must(conn.Write(make([]byte, part)))
-			return errJob
-		})
-		if <-end == nil {
-			t.Errorf("%s: the server read a clean end", tls.VersionName(version))
-		}
-	}
-}
-
 func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
-	testenv.Long(t)
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
@@ -228,47 +283,25 @@ func TestATryOfAGoJobThatGotNowhereDoesNotEndCleanly(t *testing.T) {
 	}
 }
 
-func TestGosCloseWriteEndsNothingAfterABreakThatTheJobHasNotAccepted(t *testing.T) {
+func TestGosCloseWriteExcusesNoBreakOfAnotherConnection(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	for _, accepts := range []bool{false, true} {
-		var read error
-		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	for want, accepts := range map[client.State]bool{client.Cancelled: false, client.Unverified: true} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near, far := b.uploadPart(s, target)
 			other, itsServer := b.uploadPart(s, target)
 			must(0, errors.Join(itsServer.SetLinger(0), itsServer.Close()))
 			b.expectReset("the job", other)
+			b.check(errors.Join(near.CloseWrite(), <-endOf(far)))
 			if accepts {
 				s.AcceptBroken()
 			}
-			err := near.CloseWrite()
-			read = <-endOf(far)
-			return err
+			return nil
 		})
-		if (err == nil) != accepts || (read == nil) != accepts {
-			t.Errorf("with AcceptBroken %v the call gave %v, and the server read to %v", accepts, err, read)
+		if (err == nil) != accepts || cf.State != want {
+			t.Errorf("with AcceptBroken %v the call gave %v, and its coflow is %v", accepts, err, cf.State)
 		}
-	}
-}
-
-func TestAFailedGoJobResetsALibrarysServerThatHasAnsweredAndReadsOn(t *testing.T) {
-	t.Parallel()
-	b := newTestbed(t)
-	target := b.listen(allowedPort)
-	var end <-chan error
-	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.sendPart(s, target)
-		must(far.Write([]byte("go on")))
-		must(0, far.CloseWrite())
-		must(io.ReadAll(near))
-		end = endOf(far)
-		near.Close()
-		time.Sleep(300 * time.Millisecond) // A clean end would reach the server in this time.
-		return errJob
-	})
-	if read := <-end; !errors.Is(read, syscall.ECONNRESET) {
-		t.Errorf("the server read to %v, want a reset", read)
 	}
 }
 
@@ -326,9 +359,9 @@ func TestARefusedConnectIsNoConnectionOfAGoJob(t *testing.T) {
 		if _, err := s.Connect("h1", 0); err == nil {
 			t.Error("port 0 was not refused")
 		}
-		_, far := b.uploadPart(s, target)
+		near, far := b.uploadPart(s, target)
 		endOf(far)
-		return nil
+		return near.CloseWrite()
 	})
 	if err != nil {
 		t.Error(err)
@@ -355,19 +388,19 @@ func TestATryThatAGoJobClosesAfterAnAnswerDoesNotEndCleanly(t *testing.T) {
 	}
 }
 
+// U2.
 func TestAGoJobsOnlyUploadDoesNotEndCleanlyIfItWasGivenUp(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U2", Symptom: "a clean end", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	var end <-chan error
-	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 		near, far := b.uploadPart(s, target)
 		end = endOf(far)
-		return near.Close()
+		near.Close()
+		return nil
 	})
-	if <-end == nil {
-		t.Error("the server read a clean end")
+	if read := <-end; !errors.Is(read, syscall.ECONNRESET) || err == nil || cf.State != client.Cancelled {
+		t.Errorf("the server read to %v, and the call gave %v and %v", read, cf.State, err)
 	}
 }

@@ -31,7 +31,14 @@ const tooMuch = 100 << 20
 
 var errJob = errors.New("the disk has failed")
 
-// sendPart returns both ends of a connection whose server has read a part of an upload.
+func (b *testbed) expectBlockCompletes(job func(*client.Scope) error) {
+	b.Helper()
+	if cf, err := b.job.Coflow(b.ctx, "", job); err != nil || cf.State != client.Complete {
+		b.Errorf("the block gave %v, and its coflow is %v", err, cf.State)
+	}
+}
+
+// sendPart returns both ends of a library's connection whose server has read a part of an upload.
 func (b *testbed) sendPart(s *client.Scope, target net.Listener) (near net.Conn, far *net.TCPConn) {
 	near = must(s.DialContext(b.ctx, "tcp", net.JoinHostPort("h1", strconv.Itoa(allowedPort))))
 	far = b.own(must(target.Accept()))
@@ -92,7 +99,7 @@ func TestAFailedGoJobResetsAConnectionThatHasBeenAnswered(t *testing.T) {
 	} {
 		arrived := make(chan error, 1)
 		_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			near, far := b.sendPart(s, target)
+			near, far := b.uploadPart(s, target)
 			exchange(near, far)
 			go func() { _, err := io.ReadAll(far); arrived <- err }()
 			near.Close()
@@ -221,9 +228,7 @@ func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 		}))
 		must(job.Coflow(t.Context(), "", func(s *client.Scope) error {
 			must(must(s.Connect("h1", allowedPort)).Write(make([]byte, part)))
-			closed := must(s.Connect("h1", allowedPort))
-			must(closed.Write(make([]byte, part)))
-			closed.Close()
+			must(must(s.DialContext(t.Context(), "tcp", "h1:8080")).Write(make([]byte, part)))
 			time.Sleep(time.Minute)
 			return errJob
 		}))
@@ -247,31 +252,28 @@ func TestGosCoflowResetsWhenItsProcessIsKilled(t *testing.T) {
 	}
 }
 
-func TestAFailedGoJobEndsNoTLSStreamCleanly(t *testing.T) {
-	testenv.Long(t)
+// tls.Conn.Close writes the closing message whether or not the job has failed, as on plain TCP. That is no word of the job's.
+func TestTheClosingMessageOfTLSEndsNoConnection(t *testing.T) {
 	t.Parallel()
-	b := newTestbed(t)
-	target := b.listen(allowedPort)
-	certified := httptest.NewTLSServer(nil)
-	defer certified.Close()
-	arrived := make(chan error, 1)
-	go func() {
-		_, err := io.ReadAll(tls.Server(b.own(must(target.Accept())), certified.TLS))
-		arrived <- err
-	}()
-	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		conn := tls.Client(must(s.Connect("h1", allowedPort)), &tls.Config{InsecureSkipVerify: true})
-		must(conn.Write(make([]byte, part)))
-		conn.Close() // as a helper of the job would on its way out
-		select {
-		case err := <-arrived:
-			arrived <- err
-		case <-time.After(20 * time.Second):
+	b := newTLSbed(t)
+	for _, library := range []bool{false, true} {
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			var end <-chan error
+			cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+				raw, far := b.dial(s, library)
+				conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+				go conn.Write(make([]byte, part))
+				must(io.ReadFull(far, make([]byte, part)))
+				must(conn.Write(nil)) // This waits for the other write to return.
+				end = endOf(far.NetConn().(endless).Conn)
+				s.AcceptBroken()
+				conn.Close()
+				return nil
+			})
+			if read := <-end; err == nil || !strings.Contains(err.Error(), "call CloseWrite") || cf.State != client.Cancelled || !errors.Is(read, syscall.ECONNRESET) {
+				t.Errorf("%s, library %v: the call gave %v and %v, and the server's socket %v", tls.VersionName(version), library, cf.State, err, read)
+			}
 		}
-		return errJob
-	})
-	if <-arrived == nil {
-		t.Error("the server read a clean end after a part of the data")
 	}
 }
 
@@ -283,35 +285,22 @@ func TestAGoJobThatSucceedsEndsItsTLSStreams(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-		for _, atOnce := range []bool{false, true} {
-			arrived := make(chan error, 1)
-			go func() {
-				far := b.own(must(target.Accept()))
-				defer far.Close()
-				got, err := io.ReadAll(tls.Server(endless{far}, certified.TLS))
-				if len(got) != part {
-					err = errors.Join(err, io.ErrShortWrite)
-				}
-				arrived <- err
-			}()
-			must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-				conn := tls.Client(must(s.Connect("h1", allowedPort)), &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
-				must(conn.Write(make([]byte, part)))
-				if atOnce {
-					must(0, conn.CloseWrite())
-					arrived <- <-arrived
-				}
-				must(0, conn.Close())
-				time.Sleep(300 * time.Millisecond)
-				if !atOnce && len(arrived) > 0 {
-					t.Errorf("%s: the server saw the end before the job had returned", tls.VersionName(version))
-				}
-				return nil
-			}))
-			if err := <-arrived; err != nil {
-				t.Errorf("%s, with CloseWrite %v: %v", tls.VersionName(version), atOnce, err)
+		arrived := make(chan error, 1)
+		go func() {
+			far := b.own(must(target.Accept()))
+			defer far.Close()
+			got, err := io.ReadAll(tls.Server(endless{far}, certified.TLS))
+			if len(got) != part {
+				err = errors.Join(err, io.ErrShortWrite)
 			}
-		}
+			arrived <- err
+		}()
+		b.expectBlockCompletes(func(s *client.Scope) error {
+			raw := must(s.Connect("h1", allowedPort))
+			conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+			must(conn.Write(make([]byte, part)))
+			return errors.Join(conn.CloseWrite(), raw.CloseWrite(), conn.Close(), <-arrived)
+		})
 	}
 }
 
@@ -381,8 +370,9 @@ func TestGosCoflowLetsGoOfConnectionsThatHaveTheirAnswers(t *testing.T) {
 			conn := must(s.Connect("h1", allowedPort))
 			must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
 			must(io.ReadAll(conn))
-			conn.Close()
+			b.check(errors.Join(conn.CloseWrite(), conn.Close()))
 		}
+		s.ConfirmReceived()
 		return nil
 	}))
 }
@@ -416,16 +406,16 @@ func TestGosCoflowCompletesThoughItsAgentHasRestarted(t *testing.T) {
 	target := b.listen(allowedPort)
 	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 		b.restart(0)
-		_, far := b.sendPart(s, target)
-		go func() { io.Copy(io.Discard, far); far.Close() }()
-		return nil
+		near, far := b.uploadPart(s, target)
+		endOf(far)
+		return near.CloseWrite()
 	})
 	if err != nil || cf.State != client.Complete {
 		t.Errorf("the coflow is %v (%v)", cf.State, err)
 	}
 }
 
-// In TLS 1.3 they look like the closing message, which is kept back.
+// In TLS 1.3 they look like the closing message.
 func TestGosCoflowCarriesTwoBytesOfTLS(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
@@ -450,6 +440,7 @@ func TestGosCoflowCarriesTwoBytesOfTLS(t *testing.T) {
 				t.Errorf("the echo is %q, want %q", got, want)
 			}
 		}
+		s.ConfirmReceived()
 		return nil
 	}))
 }
@@ -583,6 +574,7 @@ func TestHowGosCoflowEndsAProxysConnection(t *testing.T) {
 			}
 			if c.whole {
 				must(0, near.CloseWrite())
+				s.ConfirmReceived()
 			}
 			if !c.sourceFirst {
 				near.Close()
@@ -610,13 +602,13 @@ func TestADeadlineThatHasPassedFailsNoJob(t *testing.T) {
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
 	_, err := b.job.Coflow(b.ctx, "late", func(s *client.Scope) error {
-		near, far := b.sendPart(s, target)
+		near, far := b.uploadPart(s, target)
 		go func() {
 			io.Copy(io.Discard, far)
 			far.Write([]byte("ok"))
 			far.Close()
 		}()
-		return near.SetDeadline(time.Now())
+		return errors.Join(near.SetDeadline(time.Now()), near.CloseWrite())
 	})
 	if err != nil {
 		t.Error(err)

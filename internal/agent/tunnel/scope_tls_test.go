@@ -7,12 +7,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A tlsbed has a strict server of TLS, whose session tickets follow the handshake, as OpenSSL's do.
@@ -49,6 +49,11 @@ func (b tlsbed) upload(s *client.Scope, library bool) (near, far *tls.Conn) {
 	return near, far
 }
 
+// endTLS ends a stream in TLS, and then the connection below it.
+func endTLS(conn *tls.Conn) error {
+	return errors.Join(conn.CloseWrite(), conn.NetConn().(*client.Conn).CloseWrite())
+}
+
 func (b tlsbed) awaitBytes(conn *client.Conn) { b.awaitUnread(conn.TCPConn, 1) }
 
 // GB2.
@@ -61,12 +66,11 @@ func TestSessionTicketsAreNoAnswerToAGoJob(t *testing.T) {
 		"it is closed and retried":             {retries: true},
 		"a library's times out and is retried": {library: true, timesOut: true, retries: true},
 		"a library's times out":                {library: true, timesOut: true},
-		"a library's is closed":                {library: true},
 	} {
 		var first <-chan error
 		_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 			near, far := b.upload(s, c.library)
-			first = endOf(far)
+			first = endOf(far.NetConn().(endless).Conn)
 			if c.timesOut {
 				must(0, near.SetReadDeadline(time.Now().Add(pause)))
 			} else {
@@ -80,7 +84,7 @@ func TestSessionTicketsAreNoAnswerToAGoJob(t *testing.T) {
 			}
 			near, far = b.upload(s, false)
 			endOf(far)
-			return near.CloseWrite()
+			return endTLS(near)
 		})
 		if read := <-first; err == nil || !errors.Is(read, syscall.ECONNRESET) {
 			t.Errorf("%s: the call gave %v, and the first server read to %v", name, err, read)
@@ -137,7 +141,6 @@ func TestALibrarysAnsweredUploadEndsWithTheClosingMessageOfTLS(t *testing.T) {
 	}
 }
 
-// The block knows net/http by names that Go may change.
 func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
@@ -167,53 +170,61 @@ func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 	}
 }
 
-// QD4 is this case of U14.
-func TestAServerThatLeavesOnlyTheClosingMessageUnreadFailsNoGoBlock(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U14", Symptom: "a whole exchange gave", Parallel: true}) {
-		return
-	}
-	b := newTLSbed(t)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.upload(s, false)
-		must(far.Write([]byte{1}))
-		must(near.Read(make([]byte, 1)))
-		must(0, near.CloseWrite())
-		below := far.NetConn().(endless).Conn.(*net.TCPConn)
-		b.awaitUnread(below, 1)
-		return below.Close()
-	})
-	if err != nil {
-		t.Error("a whole exchange gave", err)
-	}
-}
-
-// A server that cannot store an upload may say so only by a reset.
-func TestAResetInReplyToTheClosingMessageFailsAGoBlock(t *testing.T) {
+// U14 and QD4. A close on an unread message sends the same reset as a refusal does, so only the job can tell them apart.
+func TestOnlyTheJobsWordExcusesAServerThatLeavesTheClosingMessageUnread(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
-	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.upload(s, true)
-		must(far.Write([]byte{1}))
-		must(near.Read(make([]byte, 1)))
-		go func() {
-			io.Copy(io.Discard, far)
+	for want, confirms := range map[client.State]bool{client.Cancelled: false, client.Complete: true} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.upload(s, false)
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+			must(0, endTLS(near))
 			below := far.NetConn().(endless).Conn.(*net.TCPConn)
-			below.SetLinger(0)
-			below.Close()
-		}()
-		return near.Close()
-	})
-	if err == nil {
-		t.Error("the coflow is", cf.State)
+			b.awaitUnread(below, 1)
+			if confirms {
+				s.ConfirmReceived()
+			}
+			return below.Close()
+		})
+		if cf.State != want || (err == nil) != confirms || !confirms && !strings.Contains(err.Error(), "says so with ConfirmReceived") {
+			t.Errorf("with ConfirmReceived %v the call gave %v, and its coflow is %v", confirms, err, cf.State)
+		}
 	}
 }
 
-func TestConfirmReceivedExcusesExchangesInTLSWhoseServersHangUp(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QH2", Symptom: "must call AcceptBroken first", Parallel: true}) {
-		return
-	}
+// A server that cannot store an upload may say so only by a reset. A library's protocol must say it in the answer.
+func TestAResetInReplyToTheClosingMessageCompletesNoGoBlock(t *testing.T) {
+	t.Parallel()
 	b := newTLSbed(t)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	for want, library := range map[client.State]bool{client.Cancelled: false, client.Unverified: true} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			near, far := b.upload(s, library)
+			must(far.Write([]byte{1}))
+			must(near.Read(make([]byte, 1)))
+			go func() {
+				io.Copy(io.Discard, far)
+				below := far.NetConn().(endless).Conn.(*net.TCPConn)
+				below.SetLinger(0)
+				below.Close()
+			}()
+			if !library {
+				_ = endTLS(near) // The reset may come between its two steps.
+			}
+			near.Close()
+			return nil
+		})
+		if cf.State != want || (err == nil) != library {
+			t.Errorf("for a library (%v) the call gave %v, and its coflow is %v", library, err, cf.State)
+		}
+	}
+}
+
+// QH2.
+func TestConfirmReceivedExcusesExchangesInTLSWhoseServersHangUp(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	b.expectBlockCompletes(func(s *client.Scope) error {
 		for range 100 {
 			near, far := b.upload(s, false)
 			must(far.Write([]byte{1}))
@@ -227,5 +238,4 @@ func TestConfirmReceivedExcusesExchangesInTLSWhoseServersHangUp(t *testing.T) {
 		s.ConfirmReceived()
 		return nil
 	})
-	b.check(err)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,13 +47,12 @@ func (b tlsbed) serveInTurn(w worker) <-chan error {
 	return ends
 }
 
-func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) error {
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		s.AcceptBroken()
+func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) {
+	b.expectBlockCompletes(func(s *client.Scope) error {
 		for range 3 {
 			conn, err := s.DialContext(b.ctx, "tcp", "h1:8080")
 			if err != nil {
-				return nil
+				return err
 			}
 			conn = wrap(conn)
 			if w.tls {
@@ -68,21 +66,19 @@ func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) error {
 		}
 		return nil
 	})
-	return err
 }
 
-// QD3, VD2 and VD3. A try that fails after an answer makes the same calls.
-func TestAServerThatWaitsForAHeldEndGetsAResetAndItsJobAnError(t *testing.T) {
-	testenv.Long(t)
+// QD3 and VD2.
+func TestALibrarysUnchangedCallsInTurnFailNoBlock(t *testing.T) {
 	t.Parallel()
 	for name, w := range map[string]worker{"in clear": {}, "in TLS": {tls: true}, "after its handshake": {tls: true, shakesHandsFirst: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newTLSbed(t)
 			ends := b.serveInTurn(w)
-			err := b.callInTurn(w, func(c net.Conn) net.Conn { return c })
-			if read := <-ends; err == nil || !strings.Contains(err.Error(), "call CloseWrite") || !errors.Is(read, syscall.ECONNRESET) {
-				t.Errorf("the call gave %v, and the server read to %v", err, read)
+			b.callInTurn(w, func(c net.Conn) net.Conn { return c })
+			for range 3 {
+				b.check(<-ends)
 			}
 		})
 	}
@@ -96,45 +92,35 @@ func TestALibrarysCallsInTurnShareAServerWithOneWorker(t *testing.T) {
 	t.Parallel()
 	b, w := newTLSbed(t), worker{tls: true}
 	ends := b.serveInTurn(w)
-	b.check(b.callInTurn(w, func(c net.Conn) net.Conn { return wholeWhenClosed{c.(*client.Conn)} }))
+	b.callInTurn(w, func(c net.Conn) net.Conn { return wholeWhenClosed{c.(*client.Conn)} })
 	for range 3 {
 		b.check(<-ends)
 	}
 }
 
-// VD1 in Go.
-func TestAnAnswerToConnectEndsNoFailedGoJobsStream(t *testing.T) {
+// VD1 in Go. A stream with no marks follows the answer to CONNECT.
+func TestAnAnswerToConnectEndsNoLaterUploadOfAFailedGoJob(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	for name, connect := range map[string]func(*client.Scope) io.Closer{
-		"by hand": func(s *client.Scope) io.Closer {
-			near := must(s.DialContext(b.ctx, "tcp", "h1:8080"))
-			must(io.WriteString(near, "CONNECT store:9000 HTTP/1.1\r\n\r\n"))
-			must(near.Read(make([]byte, 100)))
-			return near
-		},
-		"by net/http": func(s *client.Scope) io.Closer {
-			web := http.Transport{DialContext: s.DialContext}
-			return must(web.RoundTrip(must(http.NewRequest(http.MethodConnect, "http://h1:8080", nil)))).Body
-		},
-	} {
-		end := make(chan error, 1)
-		go func() {
-			far := must(target.Accept())
-			far.Read(make([]byte, 1000))
-			io.WriteString(far, "HTTP/1.1 200 OK\r\n\r\n")
-			end <- <-endOf(far)
-		}()
-		_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-			connect(s).Close()
-			time.Sleep(300 * time.Millisecond) // A clean end would reach the server in this time.
-			return errJob
-		})
+	end := make(chan error, 1)
+	go func() {
+		far := must(target.Accept())
+		far.Read(make([]byte, 1000))
+		io.WriteString(far, "HTTP/1.1 200 OK\r\n\r\n")
+		end <- <-endOf(far)
+	}()
+	_, _ = b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near := must(s.DialContext(b.ctx, "tcp", "h1:8080"))
+		must(io.WriteString(near, "CONNECT store:9000 HTTP/1.1\r\n\r\n"))
+		must(near.Read(make([]byte, 100)))
+		must(io.WriteString(near, "half"))
+		near.Close()
 		if read := <-end; !errors.Is(read, syscall.ECONNRESET) {
-			t.Errorf("%s: the server read to %v, want a reset", name, read)
+			t.Errorf("the server read to %v, want a reset", read)
 		}
-	}
+		return errJob
+	})
 }
 
 // QF3.
@@ -147,7 +133,7 @@ func TestAPauseOfTheFarAgentFailsNoFetchesWhoseServersHaveClosed(t *testing.T) {
 		for range 2 {
 			near, far := b.uploadPart(s, target)
 			far.Close()
-			must(io.ReadAll(near))
+			b.check(near.CloseWrite())
 		}
 		resume := b.pause(1)
 		time.AfterFunc(12*time.Second, func() { resumed <- resume() })
@@ -156,36 +142,30 @@ func TestAPauseOfTheFarAgentFailsNoFetchesWhoseServersHaveClosed(t *testing.T) {
 	b.check(errors.Join(err, <-resumed))
 }
 
-// QF6.
-func TestAServerThatHasAnsweredAndClosedIsSentNoClosingMessage(t *testing.T) {
+// QF6. The server has hung up, so its kernel resets the connection when the closing message comes.
+func TestALibrarysClosingMessageToAServerThatHasHungUpFailsNoBlock(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		near, far := b.upload(s, true)
-		must(far.Write([]byte{1}))
-		far.NetConn().Close()
-		must(io.ReadAll(near))
-		return near.CloseWrite()
-	})
-	b.check(err)
+	for _, wrap := range []func(*client.Conn) net.Conn{
+		func(c *client.Conn) net.Conn { return c }, func(c *client.Conn) net.Conn { return wholeWhenClosed{c} },
+	} {
+		cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+			raw, far := b.dial(s, true)
+			near := tls.Client(wrap(raw), &tls.Config{InsecureSkipVerify: true})
+			go near.Handshake()
+			must(far.Write([]byte{1}))
+			far.NetConn().Close()
+			must(near.Read(make([]byte, 1)))
+			near.Close()
+			return nil
+		})
+		if err != nil || cf.State != client.Unverified {
+			t.Errorf("the call gave %v, and its coflow is %v", err, cf.State)
+		}
+	}
 }
 
-func TestAWrapperSendsNoClosingMessageToAServerThatHasClosed(t *testing.T) {
-	t.Parallel()
-	b := newTLSbed(t)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
-		raw, far := b.dial(s, true)
-		near := tls.Client(wholeWhenClosed{raw}, &tls.Config{InsecureSkipVerify: true})
-		go near.Handshake()
-		must(far.Write([]byte{1}))
-		far.NetConn().Close()
-		must(io.ReadAll(near))
-		return near.Close()
-	})
-	b.check(err)
-}
-
-// QF8. The block cannot tell this server from one that has closed out of its agent's sight.
+// QF8.
 func TestConfirmReceivedExcusesAFetchThatWasReadToItsEnd(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
@@ -234,37 +214,28 @@ func TestTheCloseWriteOfTLSWaitsForNoAgent(t *testing.T) {
 		must(near.Read(make([]byte, 1)))
 		endOf(far)
 		resume := b.pause(1)
-		return errors.Join(near.CloseWrite(), resume())
+		return errors.Join(endTLS(near), resume())
 	})
 	b.check(err)
 }
 
+// QG3. The server works on the first upload for as long as it likes, while the job waits on the second connection.
 func TestASlowSerialServerThatAwaitsNoEndFailsNoBlock(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "QG3", Symptom: "was waiting for its end", Parallel: true}) {
-		return
-	}
+	testenv.Long(t)
+	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	_, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	b.expectBlockCompletes(func(s *client.Scope) error {
 		near, far := b.uploadPart(s, target)
-		near.Close()
-		go io.ReadAll(must(s.Connect("h1", allowedPort)))
-		b.awaitReset(far) // The server works on the first upload meanwhile.
-		return nil
-	})
-	b.check(err)
-}
-
-func TestALibrarysUnchangedCallsInTurnFailNoBlock(t *testing.T) {
-	t.Parallel()
-	for id, w := range map[string]worker{"QD3": {tls: true}, "VD2": {tls: true, shakesHandsFirst: true}} {
-		t.Run(id, func(t *testing.T) {
-			if testenv.ExpectedToFail(t, testenv.Bug{ID: id, Symptom: "was waiting for its end", Parallel: true}) {
-				return
-			}
-			b := newTLSbed(t)
-			b.serveInTurn(w)
-			b.check(b.callInTurn(w, func(c net.Conn) net.Conn { return c }))
+		b.check(errors.Join(near.CloseWrite(), near.Close()))
+		time.AfterFunc(9*time.Second, func() {
+			far.Close()
+			next := must(target.Accept())
+			next.Write([]byte{1})
+			endOf(next)
 		})
-	}
+		near = must(s.Connect("h1", allowedPort))
+		must(near.Read(make([]byte, 1)))
+		return near.CloseWrite()
+	})
 }

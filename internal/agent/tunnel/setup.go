@@ -33,7 +33,7 @@ func (s *Service) Guard() Guard {
 
 func (s *Service) watchDeaths() {
 	if err := deaths.Watch(); err != nil {
-		s.log.Info("cannot see programs die, which takes CAP_BPF and CAP_PERFMON, so a killed one's tunnel can end cleanly, and coflows of tunnels need their jobs' word", "error", err)
+		s.log.Info("cannot see programs die, which takes CAP_BPF and CAP_PERFMON, so a killed one's tunnel can end cleanly", "error", err)
 	}
 }
 

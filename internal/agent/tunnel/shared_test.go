@@ -77,6 +77,7 @@ func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
 				if cf, _ := b.job.Wait(brief, cf.ID); cf.State.Ended() {
 					t.Errorf("the coflow is %v, with a connection open on a host that is cut off", cf.State)
 				}
+				b.check(near.(interface{ CloseWrite() error }).CloseWrite())
 				near.Close()
 				far.Close()
 				if err := heal(); err != nil {

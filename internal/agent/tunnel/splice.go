@@ -45,9 +45,6 @@ func splice(ctx context.Context, cancel context.CancelCauseFunc, s *socket, in *
 	sending.Go(func() { sent = breakOn(s.drain(out), cancel) })
 	received = breakOn(s.fill(ctx, in), cancel)
 	sending.Wait()
-	if isUnwitnessed(sent) { // Any other doubt weighs more.
-		sent, received = received, sent
-	}
 	if spare() {
 		return cmp.Or(s.conn.SetLinger(-1), sent, received)
 	}
@@ -68,7 +65,6 @@ type socket struct {
 	conn       *net.TCPConn
 	fault      Code
 	multipath  bool // The kernel moves the program's bytes out of the socket that it shows, whether they are read or not.
-	ofBlock    bool // Its program ends a stream only if that is whole.
 	halfClosed atomic.Bool
 	device     atomic.Uint32 // the interface to which the program has bound its end, if that is known
 	written    atomic.Uint64 // how many bytes the program has been sent
@@ -126,7 +122,7 @@ func (s *socket) drain(out *stream.Writer) error {
 		_ = s.noteTaken() // If the program has closed, its kernel may forget the socket within moments.
 		err = s.checkNotReset()
 	}
-	if err == nil && deaths.Ended(s.conn, !s.ofBlock, s.fault == TargetFailed) {
+	if err == nil && deaths.Ended(s.conn) {
 		err = errors.New("its program has died, and may have had more to write")
 	}
 	if err != nil {
@@ -190,9 +186,6 @@ func (s *socket) fill(ctx context.Context, in *stream.Reader) error {
 	s.halfClosed.Store(true)
 	if err := s.conn.CloseWrite(); err != nil {
 		return s.failed(err)
-	}
-	if unread == nil && s.fault == TargetFailed && deaths.MayGoUnseen() {
-		unread = errServerUnwitnessed
 	}
 	return confirm(ctx, in, unread)
 }

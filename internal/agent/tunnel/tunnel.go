@@ -66,9 +66,6 @@ type Service struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
-	questions sync.Map // a question for each handle
-	dials     sync.Map // the *targetDial of each plain connection that leaves here, by its forward flow
-
 	mu              sync.Mutex // taken under the agent's lock, so never held while calling the agent
 	entrances       map[coflow.ID]map[*entrance]bool
 	flowPairs       map[coflow.FlowKey]*flowPair        // connections that entered here, by their forward flow
@@ -175,8 +172,6 @@ func (s observer) Offered(key coflow.FlowKey, from, text string, hadReader bool)
 		if p == nil || !p.answered(key.Flow, from) {
 			s.spawn(func() { s.agent.Refuse(key, "the tunnel's entrance is gone") })
 		}
-	case h.verb == ask:
-		s.spawn(func() { s.answerQuestion(key, from, h) })
 	case hadReader:
 		s.spawn(func() { s.agent.Refuse(key, "the agent of "+s.node.Self.Name+" has restarted") })
 	case !s.exits[key]:

@@ -146,7 +146,7 @@ In another terminal:
   export SHUFFLEFAIR_CONFIG=%s SHUFFLEFAIR_TOKEN_FILE=%s
   shufflefair status
   shufflefair recv --coflow hello --agent %s &
-  echo 'Hello!' | shufflefair send --coflow hello --seal --to %s --agent %s
+  shufflefair send --coflow hello --seal --to %s --agent %s -- echo 'Hello!'
 
 `, filepath.Dir(d.Config), d.Dashboard, shellWord(d.Config), shellWord(d.Token), shellWord(to.Address), to.Name, shellWord(from.Address))
 }

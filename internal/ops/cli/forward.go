@@ -26,21 +26,27 @@ func init() { register("", newForwardCommand) }
 func newForwardCommand() *cobra.Command {
 	f := &forwarder{}
 	cmd := &cobra.Command{
-		Use:     "forward HOST:PORT",
+		Use:     "forward HOST:PORT [-- COMMAND...]",
 		GroupID: groupJobs,
 		Short:   "Carry a local port's TCP connections to another host, as a coflow",
 		Long: `Forward opens a loopback port on this host. Each connection to it reaches PORT on HOST, scheduled in both directions.
+The operator must have listed PORT in tunnel_ports. Only your own user may connect. If an agent restarts, open connections
+are reset and the port comes back.
 
-It registers a coflow, and seals it when interrupted; connections that are open then run to their end. With --ticket-file it
-joins a coflow that someone else will seal. The operator must have listed PORT in tunnel_ports. Only your own user may
-connect, and every connection is reported. If an agent restarts, open connections are reset and the port comes back.
+With a COMMAND, forward registers a coflow and runs that on its own standard streams. {address}, {host} and {port} in the
+arguments stand for the local port, as does $SHUFFLEFAIR_FORWARD. The command's success is the job's word that its
+receivers have everything, so it must check its own answers. Forward then waits for the connections, and exits 0 once the
+coflow is complete. If the command fails, forward cancels the coflow and exits with its code. An interrupt stops the
+command with SIGTERM, and counts as a failure.
 
-The coflow fails if a connection has broken, and forward then exits 1. The coflow is unverified if the agents cannot tell, as
-after a restart of this host's. --accept-broken says that the programs deal with both themselves. With --ticket-file, whoever
-seals decides that. Exit status 0 does not say that the coflow is complete: "shufflefair wait" tells that.`,
-		Example: `  shufflefair forward h1:8080 --listen 9000 &
-  curl -O http://127.0.0.1:9000/big.tar`,
-		Args: cobra.ExactArgs(1),
+Without one, forward prints the address, reports every connection, and seals the coflow when interrupted. Connections that
+are open run to their end. Nobody has given the word, so the coflow ends unverified at best.
+
+If a connection has broken, the coflow fails and forward exits 1, unless it has --accept-broken. With --ticket-file it joins
+a coflow that someone else will seal, who may say --received once every forward's command has succeeded.`,
+		Example: `  shufflefair forward h1:8080 -- curl -fO http://{address}/big.tar
+  shufflefair forward h1:8080 --listen 9000 &`,
+		Args: argsAndCommand(cobra.ExactArgs(1)),
 	}
 	flags := cmd.Flags()
 	flags.Uint16Var(&f.request.Listen, "listen", 0, "the local `port`; by default, any that is free")
@@ -59,7 +65,6 @@ seals decides that. Exit status 0 does not say that the coflow is complete: "shu
 	fromEnvironment(flags, "tunnel-api")
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket-file")
 	cmd.MarkFlagsMutuallyExclusive("job", "ticket-file")
-	cmd.MarkFlagsMutuallyExclusive("accept-broken", "ticket-file")
 	jsonFlag(cmd)
 	f.connection = connectionFlags(cmd)
 	cmd.RunE = f.run
@@ -72,11 +77,19 @@ type forwarder struct {
 	request               tunnel.Request
 	name, ticketFile, api string
 	acceptBroken          bool
+	command               []string
 	seal                  client.Seal
 	seen                  connectionTally
 }
 
 func (f *forwarder) run(cmd *cobra.Command, args []string) error {
+	_, f.command = splitAtDash(cmd, args)
+	if f.request.Linger = f.command != nil; f.command != nil && wantsJSON(cmd) {
+		return badInputf("--json and the command cannot both have standard output")
+	}
+	if f.acceptBroken && f.ticketFile != "" && f.command == nil {
+		return badInputf("with --ticket-file and no command, --accept-broken belongs to whoever seals")
+	}
 	host, digits, _ := net.SplitHostPort(args[0])
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if host == "" || port == 0 || err != nil {
@@ -95,7 +108,10 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 				return err
 			}
 		}
-		return f.forward(cmd)
+		if err := f.forward(cmd); err != nil || f.command == nil {
+			return err
+		}
+		return f.checkConnections()
 	}
 
 	c, err := f.client()
@@ -112,9 +128,7 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	cf, err := c.Register(cmd.Context(), client.Registration{Name: f.name, Job: f.job, Entrances: []string{entrance}, Caller: caller, Provisional: f.name == ""})
 	if err != nil {
 		if cf.State == client.Queued && f.name == "" { // Nobody could use it, and it would take its tenant's place.
-			brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)
-			defer cancel()
-			_, _ = c.Cancel(brief, cf.ID, "forward gave up waiting")
+			cancelBriefly(cmd, c, cf.ID, "forward gave up waiting")
 		}
 		return err
 	}
@@ -123,13 +137,50 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	if f.name != "" && !f.seal.Tunnels {
 		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
 	}
-	if f.seal.Tunnels {
-		f.seal.Caller, f.seal.Received = caller, f.seen.allFinished()
+	if err != nil && f.command != nil {
+		cancelBriefly(cmd, c, cf.ID, "the command of forward has not succeeded")
+		return err
 	}
-	if f.seen.broken > 0 && !f.acceptBroken {
-		err = cmp.Or(err, fmt.Errorf("%d of the connections broke, so bytes may have been lost: if their programs cope with that, or leave TLS's closing message unread, pass --accept-broken", f.seen.broken))
+	err = cmp.Or(err, f.checkConnections())
+	if f.seal.Tunnels {
+		f.seal.Caller, f.seal.Received = caller, f.command != nil && err == nil
+	}
+	if f.seal.Received {
+		return f.awaitComplete(cmd.Context(), c, cf.ID)
 	}
 	return errors.Join(err, f.sealCoflow(cmd, c, cf.ID))
+}
+
+// cancelBriefly works also after an interrupt. A coflow that it fails to cancel expires.
+func cancelBriefly(cmd *cobra.Command, c *client.Client, id client.ID, why string) {
+	brief, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), 5*time.Second)
+	defer cancel()
+	_, _ = c.Cancel(brief, id, why)
+}
+
+// checkConnections fails if the port's events have shown a break that the job has not accepted, or may have hidden one from a command.
+func (f *forwarder) checkConnections() error {
+	const remedy = "if their programs cope with that, or leave TLS's closing message unread, pass --accept-broken"
+	switch {
+	case f.acceptBroken:
+	case f.seen.broken > 0:
+		return fmt.Errorf("%d of the connections broke, so bytes may have been lost: %s", f.seen.broken, remedy)
+	case f.seen.missed && f.command != nil:
+		return errors.New("forward has missed some of the agent's events, so connections may have broken: " + remedy)
+	}
+	return nil
+}
+
+// awaitComplete gives the job's word, and waits for the coflow's end.
+func (f *forwarder) awaitComplete(ctx context.Context, c *client.Client, id client.ID) error {
+	cf, err := c.SealAndWait(ctx, id, f.seal)
+	if errors.Is(err, client.ErrConflict) { // Another command with this name has sealed it otherwise.
+		cf, err = c.Wait(ctx, id)
+	}
+	if err == nil && cf.State != client.Complete {
+		return &client.EndedError{Coflow: cf}
+	}
+	return err
 }
 
 // sealCoflow seals the coflow. It also succeeds if another command has sealed it with tunnels first, since no seal can be
@@ -147,12 +198,13 @@ func (f *forwarder) sealCoflow(cmd *cobra.Command, c *client.Client, id client.I
 		return fmt.Errorf("sealing coflow %d: %w", id, err)
 	}
 	if f.seal.Tunnels {
-		fmt.Fprintf(cmd.ErrOrStderr(), "coflow %d is sealed; \"shufflefair wait %[1]d\" tells whether its bytes arrive\n", id)
+		fmt.Fprintf(cmd.ErrOrStderr(), "coflow %d is sealed without its job's word, so \"shufflefair wait %[1]d\" says unverified at best; "+
+			"only \"forward HOST:PORT -- COMMAND\" can complete one\n", id)
 	}
 	return nil
 }
 
-// forward keeps the port open until it is interrupted or the coflow closes.
+// forward keeps the port open until its command ends, it is interrupted, or the coflow closes.
 func (f *forwarder) forward(cmd *cobra.Command) error {
 	ctx := cmd.Context()
 	notes := cmd.ErrOrStderr()
@@ -164,6 +216,9 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 	}
 	f.keepAddress(t)
 	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}, AcceptBroken: f.acceptBroken}
+	if f.command != nil {
+		return f.runCommand(cmd, t)
+	}
 	err = emit(cmd, map[string]string{"address": t.Address}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s leads to %s:%d\n", t.Address, f.request.Host, f.request.Port)
 	})
@@ -171,8 +226,46 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		t.Close()
 		return err
 	}
+	return f.keepOpen(ctx, ctx, t, notes)
+}
+
+// runCommand returns nil once the command has succeeded with no interrupt, and its connections have ended.
+func (f *forwarder) runCommand(cmd *cobra.Command, t *tunnel.Tunnel) error {
+	ctx, giveUp := context.WithCancel(cmd.Context())
+	defer giveUp()
+	interrupted, stop := watchInterrupts(ctx)
+	defer stop()
+	host, port, _ := net.SplitHostPort(t.Address)
+	fill := strings.NewReplacer("{address}", t.Address, "{host}", host, "{port}", port)
+	for i, arg := range f.command[1:] {
+		f.command[1+i] = fill.Replace(arg)
+	}
+	child := newChild(ctx, cmd, f.command)
+	child.Env = append(os.Environ(), "SHUFFLEFAIR_FORWARD="+t.Address)
+
+	open, shut := context.WithCancel(ctx)
+	defer shut()
+	over := make(chan error, 1)
+	go func() { over <- f.keepOpen(open, ctx, t, cmd.ErrOrStderr()) }()
+	err := childFailure(child, child.Run())
+	if err == nil && interrupted() { // A signal to the whole group can make a command leave early, and exit 0.
+		err = errInterrupted
+	}
+	if shut(); err != nil {
+		giveUp()
+	}
+	if err = cmp.Or(err, <-over); err == nil && ctx.Err() != nil {
+		return errInterrupted
+	}
+	return err
+}
+
+var errInterrupted = errors.New("it was interrupted")
+
+// keepOpen follows a port until ctx ends, and opens it again if its agent is lost. A port that lingers is followed until wanted ends.
+func (f *forwarder) keepOpen(ctx, wanted context.Context, t *tunnel.Tunnel, notes io.Writer) (err error) {
 	for {
-		if lost, err := f.follow(ctx, t, notes); !lost {
+		if lost, err := f.follow(ctx, wanted, t, notes); !lost {
 			return err
 		}
 		fmt.Fprintln(notes, "lost the agent; waiting for it")
@@ -231,15 +324,18 @@ func (f *forwarder) noAgent(cause error) error {
 }
 
 // follow reports a tunnel's events until it is over or its agent is lost. It fails if the coflow was cut short.
-func (f *forwarder) follow(ctx context.Context, t *tunnel.Tunnel, notes io.Writer) (lost bool, failure error) {
+func (f *forwarder) follow(ctx, wanted context.Context, t *tunnel.Tunnel, notes io.Writer) (lost bool, failure error) {
 	defer t.Close()
 	defer context.AfterFunc(ctx, t.Shut)()
+	if f.request.Linger {
+		defer context.AfterFunc(wanted, t.Close)()
+	}
 	for {
 		event, err := t.Next()
 		if err != nil {
 			lost = err != io.EOF && failure == nil && ctx.Err() == nil
-			if lost {
-				f.seen.loseAgent()
+			if lost || err != io.EOF && f.request.Linger {
+				f.seen.loseAgent(ctx.Err() != nil)
 			}
 			return lost, failure
 		}
@@ -247,15 +343,16 @@ func (f *forwarder) follow(ctx context.Context, t *tunnel.Tunnel, notes io.Write
 		if event.CoflowWasCutShort() {
 			failure = cmp.Or(failure, errors.New(event.Message))
 		}
-		fmt.Fprintln(notes, strings.Join(strings.Fields(fmt.Sprint(event.Kind, " ", event.From, " ", event.Message)), " "))
+		if f.command == nil || event.Code != "" {
+			fmt.Fprintln(notes, strings.Join(strings.Fields(fmt.Sprint(event.Kind, " ", event.From, " ", event.Message)), " "))
+		}
 	}
 }
 
 // A connectionTally is what a port's events have shown of its connections.
 type connectionTally struct {
 	open, broken int
-	closed       bool // the port takes no more
-	unsure       bool // one may have gone unseen, ended unconfirmed, or lost its program
+	missed       bool // Some events are lost.
 }
 
 func (c *connectionTally) note(event tunnel.Event) {
@@ -264,23 +361,18 @@ func (c *connectionTally) note(event tunnel.Event) {
 		c.open++
 	case tunnel.Finished, tunnel.Broken:
 		c.open--
-	case tunnel.Closed:
-		c.closed = true
 	}
-	if event.Kind == tunnel.Broken && event.Code != tunnel.Unconfirmed {
+	if event.Kind == tunnel.Broken && event.Code != tunnel.Unconfirmed || event.Kind == tunnel.Refused && event.Code == tunnel.ClientFailed {
 		c.broken++
 	}
-	if event.Missed > 0 || event.Unwitnessed || event.ClientUnwitnessed || event.Code == tunnel.Unconfirmed || event.Kind == tunnel.Refused && event.Code != tunnel.WrongUser {
-		c.unsure = true
-	}
+	c.missed = c.missed || event.Missed > 0
 }
 
-// loseAgent notes that the open connections have been reset, as has any that was waiting in the port.
-func (c *connectionTally) loseAgent() {
-	*c = connectionTally{broken: c.broken + max(c.open, 0), unsure: true}
+// loseAgent notes that the open connections have been reset. So has any that was waiting in the port, of which a command
+// that has already left knows nothing.
+func (c *connectionTally) loseAgent(afterCommand bool) {
+	*c = connectionTally{broken: c.broken + max(c.open, 0), missed: c.missed || afterCommand}
 }
-
-func (c *connectionTally) allFinished() bool { return *c == connectionTally{closed: true} }
 
 func (f *forwarder) caller() tunnel.Caller {
 	return tunnel.Caller{API: f.apiAddress(), Socket: f.Agent}

@@ -94,7 +94,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return exitOK
 	}
 	fmt.Fprintf(stderr, "shufflefair: %s\n", trust.Redact(err.Error()))
+	var child childError
 	switch {
+	case errors.As(err, &child):
+		return child.code
 	case !parsed:
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 		return exitUsage

@@ -182,42 +182,38 @@ func namesFile(args []string) bool { return len(args) > 0 && args[0] != "-" }
 
 func newSendCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "send [FILE] --to HOST",
-		Short: "Send a file or standard input as one flow",
-		Long: `Send streams a file, or standard input, to a recv on another host. Either may start first. It exits 0 only once the
+		Use:   "send --to HOST [FILE | -- COMMAND...]",
+		Short: "Send a file or a command's output as one flow",
+		Long: `Send streams a file, or what a COMMAND writes, to a recv on another host. Either may start first. It exits 0 only once the
 receiver has acknowledged the last byte. A broken link or a restarted agent only delays it.
 
-On Linux 6.15 or later, the flow fails if a command before it in its pipeline dies or exits with an error. Send cannot see
-one that is another user's, or has ended before it starts. A script or subshell answers for its own commands.
-Where that matters, send a file.`,
+The command has send's standard input and error. Its flow ends cleanly only if it succeeds. Otherwise the flow fails, and
+send exits with the command's code. For a pipeline, run bash -o pipefail -c '...'.
+
+With neither, send reads standard input. It refuses a pipe or a socket without --trust-input, since those end alike
+whether their writer has finished or failed.`,
 		Example: `  shufflefair send backup.tar --to h1 --coflow backup-7 --seal
-  sort words | shufflefair send --to h2 --flow 3    # with $SHUFFLEFAIR_TICKET`,
+  shufflefair send --to h2 --flow 3 -- sort words    # with $SHUFFLEFAIR_TICKET`,
 	}
 	t := transferFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `name` of the receiving host")
 	// This spares a separate `seal`. It is off because it needs a token, and shuts out all other flows. Turn it on for a coflow
 	// of one file. No gain was measured, and no journal entry covers it.
 	seal := cmd.Flags().Bool("seal", false, "seal the coflow with this flow as its only one; this needs your token")
+	// This lets send stand in a pipeline. It is off because a writer that dies then gives the receiver a short, clean end. Turn
+	// it on if the receiver checks what it gets. See journal/decisions/no-end-is-held-or-guessed.md.
+	trustInput := cmd.Flags().Bool("trust-input", false, "take the end of a pipe for the end of the data, even if its writer has failed")
 	_ = cmd.MarkFlagRequired("to")
+	cmd.Args = argsAndCommand(cobra.MaximumNArgs(1))
 	return clusterCommand(cmd, 0, func(ctx context.Context, c *client.Client, args []string) error {
 		interrupted, stop := watchInterrupts(ctx)
 		defer stop()
-		in := cmd.InOrStdin()
-		size := int64(-1)
-		if namesFile(args) {
-			file, err := unlessEnded(ctx, func() (*os.File, error) { return os.Open(args[0]) })
-			if err != nil {
-				return badInput(err)
-			}
-			defer file.Close()
-			if info, err := file.Stat(); err == nil && info.IsDir() {
-				return badInputf("%s is a directory: pipe it through tar", args[0])
-			} else if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-				size = info.Size()
-			}
-			in = file
+		args, command := splitAtDash(cmd, args)
+		in, err := openSource(ctx, cmd, args, command, *trustInput)
+		if err != nil {
+			return badInput(err)
 		}
-		producersFailure := watchProducers(in)
+		defer in.close()
 		ticket, id, err := t.ticket(ctx, c)
 		if err == nil && *seal {
 			_, err = c.Seal(ctx, id, client.Flows(t.flow.ID))
@@ -230,19 +226,32 @@ Where that matters, send a file.`,
 		if err != nil {
 			return markBadInput(err)
 		}
+		if err := in.start(); err != nil {
+			w.Abort(err.Error())
+			return err
+		}
 		started := t.hint("Nothing has gone to %s yet. Waiting for input, or for 'shufflefair recv' there to take flow %d of coflow %d.", *to, t.flow.ID, id)
 		defer started()
 		// A read of a pipe cannot be interrupted, so the flow's end is awaited beside it.
+		failed := make(chan error, 1)
 		go func() {
-			if err := cmp.Or(t.send(w, in, size, started), producersFailure()); err != nil {
+			err := t.send(w, in.Reader, in.size, started)
+			if err == nil {
+				err = in.awaitWriter()
+				failed <- err
+			}
+			if err != nil {
 				w.Abort(err.Error())
-			} else if size < 0 && interrupted() { // A signal to a whole pipeline also ends the input.
+			} else if in.size < 0 && interrupted() { // A signal to a whole group also ends the input.
 				w.Abort("send was interrupted")
 			}
 			_ = w.Close() // Wait returns the outcome.
 		}()
 		err = w.Wait()
 		started()
+		if err != nil && len(failed) > 0 {
+			err = cmp.Or(<-failed, err)
+		}
 		if err != nil {
 			return markBadInput(err)
 		}

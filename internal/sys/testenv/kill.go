@@ -9,13 +9,6 @@ import (
 	"time"
 )
 
-// An ordinary user's agents cannot see programs die, and would leave every test's tunnels unverified.
-func init() {
-	if os.Geteuid() != 0 {
-		os.Setenv("SHUFFLEFAIR_TRUST_ENDS", "1")
-	}
-}
-
 // KillWith leaves a socket to a new process, and kills that.
 func KillWith(t testing.TB, conn *net.TCPConn) {
 	t.Helper()

@@ -1,16 +1,16 @@
-// Package deaths tells a stream that its program has ended from one that the kernel has ended for a program that died. TCP
-// shows both as a FIN. See journal/bugs/in-place/a-killed-writers-coflow-completed.md.
+// Package deaths tells a stream that its program has ended from one that the kernel has ended for a program that died with
+// the socket open. TCP shows both as a FIN. A tracepoint notes which it is before the FIN leaves, so no reader has to wait.
+//
+// A program that closes its socket and fails afterwards has ended its stream itself, and nothing here follows it further.
+// See journal/decisions/no-end-is-held-or-guessed.md.
 package deaths
 
 //go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs bpf deaths.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
-	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
-	"time"
 
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
@@ -18,22 +18,12 @@ import (
 
 type watcher struct {
 	bpfObjects
-	closes, exits link.Link
+	closes link.Link
 }
 
 // watching lasts as long as the process. The kernel then removes the program.
 var watching = sync.OnceValues(func() (w watcher, err error) {
-	spec, err := loadBpf()
-	if err != nil {
-		return w, err
-	}
-	var processes unix.Stat_t
-	_ = unix.Stat("/proc/self/ns/pid", &processes) // Without /proc, no process can be followed after its close.
-	err = errors.Join(spec.Variables["own_processes"].Set(uint32(processes.Ino)), spec.LoadAndAssign(&w.bpfObjects, nil))
-	if err == nil {
-		w.exits, err = link.AttachTracing(link.TracingOptions{Program: w.NoteFailure})
-	}
-	if err == nil {
+	if err = loadBpfObjects(&w.bpfObjects, nil); err == nil {
 		w.closes, err = link.AttachTracing(link.TracingOptions{Program: w.NoteDeath})
 	}
 	return w, err
@@ -45,17 +35,8 @@ func Watch() error {
 	return err
 }
 
-// TrustVariable, if it is 1, has an agent that cannot watch take every end for its program's own. Coflows of tunnels can then
-// complete with no capability. It is off because a killed program's then does too. Turn it on to try tunnels out as an ordinary
-// user. See journal/bugs/tunnels/a-blind-agent-vouched-for-an-end.md.
-const TrustVariable = "SHUFFLEFAIR_TRUST_ENDS"
-
-// MayGoUnseen reports whether an end that Ended has passed may still come of a death.
-func MayGoUnseen() bool { return Watch() != nil && os.Getenv(TrustVariable) != "1" }
-
 // Ended reports whether the end of a connection's stream, which must have been read, is known to come of its peer's death.
-// With orFailed, it also waits to see whether a peer that has closed the socket was on its way out, as FateAfterClose tells.
-func Ended(conn *net.TCPConn, orFailed, anyRuntime bool) bool {
+func Ended(conn *net.TCPConn) bool {
 	w, err := watching()
 	raw, closed := conn.SyscallConn()
 	if err != nil || closed != nil {
@@ -65,21 +46,13 @@ func Ended(conn *net.TCPConn, orFailed, anyRuntime bool) bool {
 	var namespace uint64
 	_ = raw.Control(func(fd uintptr) { namespace, _ = unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, namespaceCookie) })
 	own, program := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
-	if w.Died.Lookup(nameOf(namespace, program.AddrPort(), own.AddrPort()), new(bpfClosing)) == nil {
-		return true
-	}
-	for began := time.Now(); orFailed; time.Sleep(LookPeriod + time.Since(began)/4) {
-		if fate := FateAfterClose(namespace, program.AddrPort(), own.AddrPort(), anyRuntime); fate != Undecided {
-			return fate == Failed
-		}
-	}
-	return false
+	return w.Died.Lookup(nameOf(namespace, program.AddrPort(), own.AddrPort()), new(bool)) == nil
 }
 
 // ShutInOrder reports whether a socket's program is known to have ended its stream itself. That is kept only briefly.
 func ShutInOrder(namespace uint64, local, peer netip.AddrPort) bool {
 	w, err := watching()
-	return err == nil && w.Closed.Lookup(nameOf(namespace, local, peer), new(bpfClosing)) == nil
+	return err == nil && w.Closed.Lookup(nameOf(namespace, local, peer), new(bool)) == nil
 }
 
 func nameOf(namespace uint64, local, peer netip.AddrPort) bpfSocketName {

@@ -13,14 +13,6 @@ import (
 	"github.com/cilium/ebpf"
 )
 
-type bpfClosing struct {
-	_               structs.HostLayout
-	At              uint64
-	Thread          uint32
-	RunsStraightOut bool
-	_               [3]byte
-}
-
 type bpfSocketName struct {
 	_         structs.HostLayout
 	Namespace uint64
@@ -33,12 +25,9 @@ type bpfSocketName struct {
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	bpfMapClosed       = "closed"
-	bpfMapDied         = "died"
-	bpfMapFailed       = "failed"
-	bpfProgNoteDeath   = "note_death"
-	bpfProgNoteFailure = "note_failure"
-	bpfVarOwnProcesses = "own_processes"
+	bpfMapClosed     = "closed"
+	bpfMapDied       = "died"
+	bpfProgNoteDeath = "note_death"
 )
 
 // loadBpf returns the embedded CollectionSpec for bpf.
@@ -83,8 +72,7 @@ type bpfSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfProgramSpecs struct {
-	NoteDeath   *ebpf.ProgramSpec `ebpf:"note_death"`
-	NoteFailure *ebpf.ProgramSpec `ebpf:"note_failure"`
+	NoteDeath *ebpf.ProgramSpec `ebpf:"note_death"`
 }
 
 // bpfMapSpecs contains maps before they are loaded into the kernel.
@@ -93,14 +81,12 @@ type bpfProgramSpecs struct {
 type bpfMapSpecs struct {
 	Closed *ebpf.MapSpec `ebpf:"closed"`
 	Died   *ebpf.MapSpec `ebpf:"died"`
-	Failed *ebpf.MapSpec `ebpf:"failed"`
 }
 
 // bpfVariableSpecs contains global variables before they are loaded into the kernel.
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfVariableSpecs struct {
-	OwnProcesses *ebpf.VariableSpec `ebpf:"own_processes"`
 }
 
 // bpfObjects contains all objects after they have been loaded into the kernel.
@@ -125,14 +111,12 @@ func (o *bpfObjects) Close() error {
 type bpfMaps struct {
 	Closed *ebpf.Map `ebpf:"closed"`
 	Died   *ebpf.Map `ebpf:"died"`
-	Failed *ebpf.Map `ebpf:"failed"`
 }
 
 func (m *bpfMaps) Close() error {
 	return _BpfClose(
 		m.Closed,
 		m.Died,
-		m.Failed,
 	)
 }
 
@@ -140,21 +124,18 @@ func (m *bpfMaps) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfVariables struct {
-	OwnProcesses *ebpf.Variable `ebpf:"own_processes"`
 }
 
 // bpfPrograms contains all programs after they have been loaded into the kernel.
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfPrograms struct {
-	NoteDeath   *ebpf.Program `ebpf:"note_death"`
-	NoteFailure *ebpf.Program `ebpf:"note_failure"`
+	NoteDeath *ebpf.Program `ebpf:"note_death"`
 }
 
 func (p *bpfPrograms) Close() error {
 	return _BpfClose(
 		p.NoteDeath,
-		p.NoteFailure,
 	)
 }
 
