@@ -95,17 +95,13 @@ type Registration struct {
 	Job string
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
-	// Entrances names the hosts on which this caller may open tunnels. They are added to a seal that names hosts, so
-	// that several callers can share the name. A seal of flows alone takes in their tunnels too.
-	// If the coflow was sealed without them, the error is ErrConflict. Any other host has the leader add it before its first
-	// connection, which it therefore refuses during an outage. So may those beyond the first seven.
+	// Entrances registers the coflow for connections, if it names any host. The ticket then opens them on every host, with no leader.
+	// Without it the coflow is for streams alone: a connection is refused, and so is a later registration that has Entrances.
 	Entrances []string
-	// AnyEntrance goes with Entrances, and makes every host one, so that none needs a leader. It is off because a seal that
-	// does not say Received must then hear from every host of the cluster. Turn it on for a job that cannot know its hosts, and
-	// vouches for its receivers. See journal/decisions/committed-before-it-starts.md.
+	// AnyEntrance has no effect, since any entrance stands for all.
 	AnyEntrance bool
-	// Caller goes with Entrances, and tells this caller from others who share the name. NewCaller draws one. Only a caller
-	// whose seal may say Received needs it.
+	// Caller tells this caller from others who share the name, each of whom must say Received. NewCaller draws one. All who
+	// leave it 0 count as one. If the coflow was sealed before this caller came, the error is ErrConflict.
 	Caller uint64
 	// IdleTimeout is how long the coflow may go with no flow opening, moving or finishing before it fails as abandoned; 0 for the cluster's.
 	IdleTimeout time.Duration
@@ -132,7 +128,6 @@ func (r Registration) request() *apiv1.RegisterRequest {
 		Job:         r.Job,
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
-		AnyEntrance: r.AnyEntrance,
 		Caller:      r.Caller,
 		Continues:   r.Continues,
 		Tenant:      r.Tenant,
@@ -189,14 +184,9 @@ type Seal struct {
 	// after it may have been delivered, or the coflow can complete without it. It need not be open yet.
 	// For any other flow, the first attempt that is delivered will do.
 	Attempts map[FlowID]uint32
-	// Tunnels adds every tunnel that agents have taken for the coflow.
-	//
-	// With it, complete covers connections too; that was not measured. It is off because the seal must then wait for hosts,
-	// which a coflow of streams need not. Turn it on whenever the ticket may have opened a connection. See
-	// journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
+	// Tunnels is for a coflow of connections. One that was registered with Entrances is sealed so in any case.
 	Tunnels bool
-	// Hosts goes with Tunnels, and names every host on which an entrance may have been opened. Without it every host of
-	// the cluster must confirm that it has no tunnel left, so one that is down keeps the coflow from completing.
+	// Hosts has no effect, since no seal asks any host.
 	Hosts []string
 	// AcceptBroken goes with Tunnels, and says that the job copes with connections that broke. A known loss then leaves the
 	// coflow Unverified where it would fail, and Wait takes Unverified for a success.
@@ -205,14 +195,13 @@ type Seal struct {
 	// succeed although bytes were lost. Turn it on only if the job checks its own results. See
 	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	AcceptBroken bool
-	// Received goes with Tunnels, and passes on the receivers' word that they have all their bytes. The coflow then completes
-	// where it would be Unverified. A known loss still needs AcceptBroken.
+	// Received passes on the receivers' word that they have all their bytes. Nothing else completes a coflow of connections, and a
+	// known break still needs AcceptBroken. For a coflow of streams it stands in for the flows' acknowledgements. A repeated seal may add it.
 	//
-	// It is off because nothing checks that word. Turn it on once every receiver has said so. See
-	// journal/decisions/when-a-client-gives-its-word.md.
+	// It is off because nothing checks that word. Turn it on once every receiver has said so. The seal's own commit then usually
+	// ends the coflow. See journal/decisions/only-the-jobs-word.md.
 	Received bool
-	// Caller is that of this caller's registration, and limits Received to its own connections. With 0, Received speaks for
-	// the whole job.
+	// Caller is that of this caller's registration. With 0, the seal speaks for those who registered with 0, or for the only caller.
 	Caller uint64
 }
 
@@ -251,8 +240,7 @@ func (c *Client) seal(ctx context.Context, id ID, s Seal, wait *durationpb.Durat
 
 func (s Seal) request(id ID, wait *durationpb.Duration) *apiv1.SealRequest {
 	request := &apiv1.SealRequest{
-		Id: uint64(id), Tunnels: s.Tunnels, Hosts: s.Hosts, Wait: wait,
-		AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
+		Id: uint64(id), Tunnels: s.Tunnels, Wait: wait, AcceptBroken: s.AcceptBroken, Received: s.Received, Caller: s.Caller,
 	}
 	request.Attempts = maps.Clone(s.Attempts)
 	for _, r := range s.Flows {

@@ -12,10 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -74,7 +72,7 @@ func (c *Client) admit(ctx context.Context, request *apiv1.RegisterRequest) (Cof
 // admitAtHome gives a ticket only once the home has stored its registration, so the program may exit at once.
 // Without that word the home may still register the ticket, so the client does too, and the name leads to one coflow.
 func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest) (_ Coflow, admitted bool) {
-	asked, answer := time.Now(), new(apiv1.RegisterResponse)
+	answer := new(apiv1.RegisterResponse)
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer time.AfterFunc(admissionPatience, func() { // A slow home is still sooner than the end of an outage. Any answer shows a leader.
@@ -87,7 +85,7 @@ func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest
 	cf := coflowOf(answer.Coflow)
 	arrived := &apiv1.HandOverRequest{Registration: &apiv1.RegisterRequest{ProvisionalTicket: cf.Ticket}}
 	admitted = c.callHome(ctx, apiv1.CoflowServiceHandOverProcedure, arrived, new(apiv1.HandOverResponse))
-	cf.commit = c.redeem(request, cf, asked)
+	cf.commit = c.redeem(request, cf)
 	return cf, admitted
 }
 
@@ -140,7 +138,7 @@ func (r *pendingCommit) await(ctx context.Context) (Coflow, error) {
 
 // redeem has a provisional ticket registered, unless the client is closed first. Flows may be using the ticket, so the end
 // of the caller's context must not stop it.
-func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked time.Time) *pendingCommit {
+func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow) *pendingCommit {
 	request := proto.CloneOf(first)
 	request.ProvisionalTicket = provisional.Ticket
 	r := &pendingCommit{by: c, name: request.Name, over: make(chan struct{})}
@@ -154,7 +152,7 @@ func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked 
 		defer cancel()
 		answer := new(apiv1.RegisterResponse)
 		if !c.callHome(brief, apiv1.CoflowServiceRegisterProcedure, request, answer) {
-			r.err = c.Redeem(context.Background(), request, answer, asked)
+			r.err = c.Call(context.Background(), apiv1.CoflowServiceRegisterProcedure, request, answer)
 		}
 		r.durable = coflowOf(answer.Coflow)
 		if r.err == nil && r.durable.ID != provisional.ID {
@@ -165,23 +163,8 @@ func (c *Client) redeem(first *apiv1.RegisterRequest, provisional Coflow, asked 
 	return r
 }
 
-// Redeem is Call for a registration with a provisional ticket, which did not exist yet at the time asked. The client and the
-// agent do this by themselves. If the ticket's home has missed the starts of agents, Redeem tells the leader which of them
-// came before the ticket, and so cast no doubt on its connections.
-func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, answer *apiv1.RegisterResponse, asked time.Time) error {
-	request = proto.CloneOf(request)
-	request.AskOfStarts = true
-	err := c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
-	missed, is := detailOf[*apiv1.MissedStarts](err)
-	if !is {
-		return err
-	}
-	var starts []coflow.MissedStart
-	for _, s := range missed.Starts {
-		starts = append(starts, coflow.MissedStart{Turnover: s.Turnover, Uptime: s.Uptime.AsDuration()})
-	}
-	request.Turnover = coflow.TurnoverBefore(clock.LongestSince(asked), starts)
-	request.AskOfStarts = false
+// Redeem is Call for a registration with a provisional ticket. The client and the agent do this by themselves. The time is not used.
+func (c *Client) Redeem(ctx context.Context, request *apiv1.RegisterRequest, answer *apiv1.RegisterResponse, _ time.Time) error {
 	return c.Call(ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 }
 

@@ -133,7 +133,7 @@ const (
 	Complete
 	Cancelled
 	Failed
-	Unverified // scheduling is over, and the evidence for Complete is missing
+	Unverified // its connections are over, and its job has not given its word
 	Forgotten  // ended, and compacted since
 )
 
@@ -178,17 +178,15 @@ type Ticket struct {
 	Epoch     uint64 // in a standing ticket, the last in which it holds whatever a restore has undone; 0 if it does not say
 
 	// A standing ticket has none of these.
-	Turnover  uint32 // how many starts and removals the log had before it was given out
-	HostsGone uint32 // as of the ticket's signing
-	Arrival   Arrival
-	Origin    Origin
-	// These two say on which hosts the ticket opens connections without a leader.
-	Entrances   ListedEntrances
-	AnyEntrance bool
+	Turnover uint32 // how many starts and removals the log had before it was given out
+	Arrival  Arrival
+	Origin   Origin
+	// Connections says that the coflow was registered with entrances.
+	Connections bool
 }
 
-// HostsGone counts the numbers below next that no host has. It rises whenever a host is removed, or undone by a restore.
-func HostsGone(next Host, hosts int) uint32 { return uint32(max(int(next)-hosts, 0)) }
+// OpensConnections reports whether a ticket is good for connections, which it then is on every host. Any other is for streams alone.
+func (t Ticket) OpensConnections() bool { return t.Connections || t.Coflow.Standing() }
 
 // A Life tells a cluster from those that the same coordinators formed before or after it, once they had lost their disks.
 // It is the epoch at which the cluster was formed, and 0 stands for one that is not known.

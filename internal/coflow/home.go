@@ -10,8 +10,8 @@ import (
 const (
 	// QuotaIDs is how many consecutive IDs a quota has. The first one names it.
 	QuotaIDs = 8192
-	// FirstEntranceID divides a quota's IDs. Those from here on go to coflows whose registration names the home as an
-	// entrance, so that a leader which adopts a ticket knows that from the ID alone.
+	// FirstEntranceID divides a quota's IDs. Those from here on go to coflows of connections,
+	// so that a leader which adopts a ticket knows that from the ID alone.
 	FirstEntranceID = QuotaIDs / 2
 	// QuotaLifetime is the longest that a home admits from one quota, counted from when it asked.
 	QuotaLifetime = 10 * time.Minute
@@ -35,23 +35,3 @@ func (a Arrival) Or(id ID) Arrival { return cmp.Or(a, Arrival(id)) }
 
 // Order is the place by age of the ticket's coflow.
 func (t *Ticket) Order() Arrival { return t.Arrival.Or(t.Coflow) }
-
-// A MissedStart is that of an agent of which a home had not heard when it signed a ticket. It may have come before or after.
-type MissedStart struct {
-	Turnover uint32
-	Uptime   time.Duration // of its agent and those of the earlier missed starts. It errs on the short side.
-}
-
-// TurnoverBefore returns that of the last missed start which came before a ticket of some age, or 0.
-func TurnoverBefore(age time.Duration, missed []MissedStart) (turnover uint32) {
-	for _, s := range missed {
-		if Predates(s.Uptime, age) {
-			turnover = s.Turnover
-		}
-	}
-	return turnover
-}
-
-// Predates reports whether something that has lasted for a time on another host began before a ticket. The ticket's age must
-// err on the long side, and be taken after that time was. No two clocks are compared, and their rates may differ by 1%.
-func Predates(lasted, age time.Duration) bool { return lasted > age+age/100 }

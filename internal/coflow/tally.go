@@ -10,7 +10,7 @@ const (
 	Lost                   // some bytes are known to be unread
 )
 
-// A Tally sums up the connections of one coflow that have ended on one host. Package verdict judges it.
+// A Tally sums up the connections of one coflow that have ended on one host. Package verdict says what the leader makes of it.
 type Tally struct {
 	Outcome Outcome // the worst
 	Cause   string  // of that outcome, unless it is clean

@@ -113,7 +113,6 @@ func newAPIServer(c *Coordinator) *apiServer {
 		coflows.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, call{from: origin(r), term: t, pass: tokenOf(r)})))
 	}, noLeader)
 	a.mux.Handle(apiv1.CoflowServiceHandOverProcedure, withPass)
-	a.mux.Handle(apiv1.CoflowServiceAddEntranceProcedure, withPass)
 	path, admin := apiv1.NewAdminServiceHandler(adminService{c}, options...)
 	a.mux.Handle(path, a.atLeader(a.adminsOnly(admin), noLeader))
 	a.mux.Handle(apiv1.AdminServiceGetStatusProcedure, a.atLeader(admin, a.here(admin)))

@@ -119,7 +119,7 @@ type passCheck struct {
 func (a *apiServer) isAgentsOwn(r *http.Request) bool {
 	check, direct := r.Context().Value(passKey{}).(*passCheck)
 	own := [...]string{
-		apiv1.CoflowServiceWatchLeaderProcedure, apiv1.CoflowServiceHandOverProcedure, apiv1.CoflowServiceAddEntranceProcedure,
+		apiv1.CoflowServiceWatchLeaderProcedure, apiv1.CoflowServiceHandOverProcedure,
 		apiv1.EnrolmentServiceRenewProcedure,
 	}
 	if !direct || !slices.Contains(own[:], r.URL.Path) {

@@ -115,7 +115,7 @@ func (t *term) noteTurnover() {
 func (c *Coordinator) news(tenant coflow.Tenant, id coflow.ID) *apiv1.QuotaNews {
 	var news home.News
 	c.state.read(func(r *registry.Registry) { news = r.News(arrivalNow(), tenant, id) })
-	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover, HostsGone: news.HostsGone}
+	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover}
 }
 
 func arrivalNow() coflow.Arrival { return coflow.Arrival(1).Add(wallTime()) }

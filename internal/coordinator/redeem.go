@@ -35,7 +35,7 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	entrances, unknown := hostsNamed(setup, request.Entrances)
 	reg := registry.Register{
 		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
-		Caller: request.Caller, Turnover: plan.Turnover(max(claims.Turnover, request.Turnover)), Arrival: claims.Arrival, Job: request.Job,
+		Caller: request.Caller, Turnover: plan.Turnover(claims.Turnover), Arrival: claims.Arrival, Job: request.Job,
 	}
 	if err := cmp.Or(err, unknown, reg.Validate()); err != nil {
 		done(registry.Coflow{}, err)
@@ -47,24 +47,19 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		}
 		return registry.Coflow{}, registry.Redeem(reg), nil
 	}
-	mayHaveMissed := request.AskOfStarts && c.term.state.turnover.Load() > claims.Turnover
 	isOfTerm := claims.Arrival >= c.term.firstArrival
-	if now := arrivalNow(); isOfTerm && now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) && !mayHaveMissed {
+	if now := arrivalNow(); isOfTerm && now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) {
 		c.readOrWrite(done, look)
 		return
 	}
-	proceed := func(service coflow.Bytes, err error) {
+	proceed := func(service coflow.Bytes) {
 		reg.Service = service
-		if err != nil {
-			done(registry.Coflow{}, err)
-		} else {
-			c.readOrWrite(done, look)
-		}
+		c.readOrWrite(done, look)
 	}
 	if !isOfTerm {
 		c.term.doubt(reg.ID)
 	}
-	c.term.lateTickets.add(lateTicket{reg.ID, reg.Turnover, mayHaveMissed, proceed}, c.term.askOfLateTickets)
+	c.term.lateTickets.add(lateTicket{reg.ID, proceed}, c.term.askOfLateTickets)
 }
 
 // redeemedByHome is like registered, but signs no ticket if the home's own says as much.

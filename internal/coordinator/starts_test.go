@@ -43,8 +43,8 @@ func TestACoflowThatIsRegisteredAsSoonAsItsAgentsAreReadyCompletes(t *testing.T)
 	heal := restartUnableToCommit(t, c)
 	startAgents(t, c)
 	heal()
-	cf := must(job.Register(ctx, client.Registration{Provisional: true}))(t)
-	if ended, err := job.SealAndWait(ctx, cf.ID, client.Seal{Tunnels: true}); ended.State != client.Complete {
+	cf := must(job.Register(ctx, client.Registration{Entrances: []string{"h0"}, Provisional: true}))(t)
+	if ended, err := job.SealAndWait(ctx, cf.ID, client.Seal{Tunnels: true, Received: true}); ended.State != client.Complete {
 		t.Errorf("the coflow is %v: %v", ended.State, err)
 	}
 }

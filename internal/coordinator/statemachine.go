@@ -18,7 +18,6 @@ type stateMachine struct {
 	reconfigured func()
 	halt         func(error)
 	setup        atomic.Pointer[registry.Setup] // the registry's setup, for reading without the lock
-	turnover     atomic.Uint32                  // likewise
 	clockJumps   clockJumps
 	busy         atomic.Int64 // the time spent in Apply
 	arena        registry.Arena
@@ -125,9 +124,6 @@ func (m *stateMachine) decodeAll(entries []replica.Entry) []decodedEntry {
 }
 
 func (m *stateMachine) publish() {
-	if n := uint32(m.registry.Turnover()); n != m.turnover.Load() {
-		m.turnover.Store(n)
-	}
 	if s := m.registry.Setup(); s != m.setup.Load() {
 		m.setup.Store(s)
 		m.reconfigured()

@@ -144,7 +144,7 @@ func TestTokens(t *testing.T) {
 			if slices.Contains(tokenless, name) {
 				continue
 			}
-			if why := map[string]string{"HandOver": "only a ticket's home", "AddEntrance": "only an agent"}[string(name)]; why != "" { // It takes an agent's pass, for which no token will do.
+			if why := "only a ticket's home"; name == "HandOver" { // It takes an agent's pass, for which no token will do.
 				for who, token := range map[string]string{"a stranger": "", "a tenant": s.Secrets.TenantTokens["bob"]} {
 					s.expectRefused(t, who+" calls "+string(name), why, refusal(token, http.StatusForbidden))
 				}

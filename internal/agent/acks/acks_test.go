@@ -21,7 +21,7 @@ func TestFormatsArePinned(t *testing.T) {
 		func(text []byte) (Contents, error) {
 			c, _ := owner.Decode(text)
 			return c, nil
-		})
+		}, "Ticket.HostsGone", "Ticket.Entrances")
 }
 
 // example has every field that is saved. A mark names a subtotal only in a report.

@@ -102,8 +102,8 @@ func appendBody(dst []byte, c Contents) []byte {
 		t := s.Ticket
 		record.Acks = append(record.Acks, &storev1.CoflowAcks{Received: s.Logs[0], Sent: s.Logs[1], Complete: s.Complete, Ticket: &storev1.Ticket{
 			Coflow: uint64(t.Coflow), Tenant: uint32(t.Tenant), Weight: t.Weight, Width: t.Width, Inherited: int64(t.Inherited), Life: uint64(t.Life), Token: t.Token,
-			Turnover: t.Turnover, HostsGone: t.HostsGone, Arrival: uint64(t.Arrival), Quota: uint64(t.Origin.Quota), Home: uint32(t.Origin.Home),
-			AnyEntrance: t.AnyEntrance, Entrances: t.Entrances.Bytes(), Epoch: t.Epoch,
+			Turnover: t.Turnover, Arrival: uint64(t.Arrival), Quota: uint64(t.Origin.Quota), Home: uint32(t.Origin.Home),
+			AnyEntrance: t.Connections, Epoch: t.Epoch,
 		}})
 	}
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, &record) // No field is required or validated.
@@ -117,13 +117,11 @@ func parseBody(body []byte) (c Contents, err error) {
 	}
 	for _, s := range record.Acks {
 		t := s.GetTicket()
-		var entrances coflow.ListedEntrances
-		copy(entrances[:], t.GetEntrances())
 		c.Acks = append(c.Acks, host.SavedAcks{Logs: [2][]byte{s.Received, s.Sent}, Complete: s.Complete, Ticket: coflow.Ticket{
 			Coflow: coflow.ID(t.GetCoflow()), Tenant: coflow.Tenant(t.GetTenant()), Weight: t.GetWeight(), Width: t.GetWidth(),
 			Inherited: coflow.Bytes(t.GetInherited()), Life: coflow.Life(t.GetLife()), Token: t.GetToken(), Epoch: t.GetEpoch(),
-			Turnover: t.GetTurnover(), HostsGone: t.GetHostsGone(), Arrival: coflow.Arrival(t.GetArrival()),
-			Origin: coflow.Origin{Quota: coflow.ID(t.GetQuota()), Home: coflow.Host(t.GetHome())}, AnyEntrance: t.GetAnyEntrance(), Entrances: entrances,
+			Turnover: t.GetTurnover(), Arrival: coflow.Arrival(t.GetArrival()),
+			Origin: coflow.Origin{Quota: coflow.ID(t.GetQuota()), Home: coflow.Host(t.GetHome())}, Connections: t.GetAnyEntrance() || len(t.GetEntrances()) > 0,
 		}})
 	}
 	c.Marks, c.Use = parseMarks(nil, record.Marks), decodeUse(record.Use)

@@ -75,7 +75,6 @@ type Coflow struct {
 	tenant  string
 	owed    *apiv1.HandOverRequest
 	stored  bool        // The host's next agent would find it.
-	asked   time.Time   // before its ticket was signed
 	abandon *time.Timer // nil once it is being redeemed
 	settled signal
 	durable *apiv1.Coflow // the leader's answer, once settled; nil if it has turned the registration down
@@ -130,16 +129,15 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 		return nil
 	}
 	s.abandonIfLeased(a)
-	asked := time.Now()
 	width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
-	admitted := a.core.Admit(clock.Now(), home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0, AnyEntrance: r.AnyEntrance})
+	admitted := a.core.Admit(clock.Now(), home.Registration{Width: width, IsEntrance: len(r.Entrances) > 0})
 	if admitted == nil {
 		return nil
 	}
 	claims, key := admitted.Ticket()
 	s.storeQuota(a)
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
-	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, owner: a.owner, core: admitted, account: a, tenant: a.name, asked: asked}
+	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, owner: a.owner, core: admitted, account: a, tenant: a.name}
 	r.ProvisionalTicket, r.Generation = ticket, 0
 	c.owed = &apiv1.HandOverRequest{Registration: r, TokenHash: a.owner.Token[:]}
 	s.unsettled[c.ID] = c
@@ -189,7 +187,7 @@ func (s *Service) Redeem(c *Coflow) bool {
 		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
 		request.KeyProof = key.(trust.QuotaKey).Proof
 		err := s.persist(s.ctx, func(agent *client.Client) error {
-			return agent.As(c.account.Token).Redeem(s.ctx, request, answer, c.asked)
+			return agent.As(c.account.Token).Call(s.ctx, apiv1.CoflowServiceRegisterProcedure, request, answer)
 		})
 		if errors.Is(err, client.ErrDenied) { // The token may have expired while no leader answered.
 			s.handOver(s.ctx, c.ID, c.owed)

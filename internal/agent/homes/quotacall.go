@@ -52,5 +52,5 @@ func (c *QuotaCall) Given(host coflow.Host) *home.Quota {
 
 // NewsOf takes the lack of news for a recall.
 func NewsOf(n *apiv1.QuotaNews) home.News {
-	return home.News{Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover(), HostsGone: n.GetHostsGone()}
+	return home.News{Recalled: n == nil || n.Recalled, Clock: coflow.Arrival(n.GetClock()), Turnover: n.GetTurnover()}
 }

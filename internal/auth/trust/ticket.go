@@ -24,17 +24,17 @@ import (
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
 //	endorsement  ASN.1      ECDSA, of the key, its expiry and its scope, by the cluster's authority
-//	extension    35 bytes   arrival 8, quota 8, home 4, any entrance 1, entrances 14; what is missing at the end reads as zeros
+//	extension    35 bytes   arrival 8, quota 8, home 4, connections 1, and 14 more; what is missing at the end reads as zeros
 //
-// Only a standing ticket has a token. A coflow's has its turnover 4 and hosts gone 4 in that place.
-// If it has an epoch, then hasEpoch and those 8 bytes take the place of the entrances.
+// Only a standing ticket has a token. A coflow's has its turnover in the first 4 bytes of that place.
+// If it has an epoch, then hasEpoch and those 8 bytes follow the home. An older ticket for connections may list hosts there instead.
 //
 // Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody. A coordinator's key has no
 // scope, and may sign any ticket. That of a home is in quota.go.
 const (
 	ticketPrefix  = "sft1"
 	claimsSize    = 56
-	extensionSize = 21 + len(coflow.ListedEntrances{})
+	extensionSize = 35
 	signedSize    = claimsSize + ed25519.SignatureSize
 	keySize       = ed25519.PublicKeySize + 8
 	hasEpoch      = 2
@@ -70,7 +70,7 @@ type claims struct {
 func (c claims) pack() []byte {
 	t, order := c.Ticket, binary.BigEndian
 	if !t.Coflow.Standing() {
-		t.Token = uint64(t.Turnover)<<32 | uint64(t.HostsGone)
+		t.Token = uint64(t.Turnover) << 32
 	}
 	b := order.AppendUint32(order.AppendUint64(make([]byte, 0, claimsSize+extensionSize), uint64(t.Coflow)), uint32(t.Tenant))
 	b = order.AppendUint32(order.AppendUint64(b, math.Float64bits(t.Weight)), t.Width)
@@ -81,11 +81,10 @@ func (c claims) pack() []byte {
 	if t.Epoch != 0 {
 		return order.AppendUint64(append(b, hasEpoch), t.Epoch)
 	}
-	var anyEntrance byte
-	if t.AnyEntrance {
-		anyEntrance = 1
+	if t.Connections {
+		return append(b, 1)
 	}
-	return append(append(b, anyEntrance), t.Entrances.Bytes()...)
+	return append(b, 0)
 }
 
 func unpackClaims(signed []byte) claims {
@@ -105,11 +104,10 @@ func unpackClaims(signed []byte) claims {
 	if kind := next(1); kind == hasEpoch {
 		t.Epoch = next(8)
 	} else {
-		t.AnyEntrance = kind != 0
-		copy(t.Entrances[:], padded[at:])
+		t.Connections = kind != 0 || padded[at] != 0
 	}
 	if !t.Coflow.Standing() {
-		t.Token, t.Turnover, t.HostsGone = 0, uint32(t.Token>>32), uint32(t.Token)
+		t.Token, t.Turnover = 0, uint32(t.Token>>32)
 	}
 	return claims{t, expiry}
 }

@@ -306,8 +306,6 @@ func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
 	return coflow.Ticket{
 		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
-		Turnover: uint32(c.Turnover), Arrival: c.Arrival, AnyEntrance: c.HasEntrance,
+		Turnover: uint32(c.Turnover), Arrival: c.Arrival, Connections: c.HasEntrance,
 	}
 }
-
-func (s *Setup) hostsGone() uint32 { return coflow.HostsGone(s.NextHost(), len(s.Hosts)) }

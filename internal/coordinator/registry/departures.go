@@ -12,12 +12,11 @@ import (
 // maxDepartures is several times the hosts of the largest cluster. Beyond it the oldest are forgotten.
 const maxDepartures = 16_384
 
-// A departure is a host that has been removed. Seals go by names, so it is remembered while a coflow is unfinished that it may
-// have served: a seal may still name it, and a host that takes its name cannot answer for it.
+// A departure is a host that has been removed. It is remembered while a coflow is unfinished that it may
+// have served, since that coflow's count may lack its bytes, and the reason of its ending may name it.
 type departure struct {
 	host   coflow.Host
 	name   string
-	before coflow.Arrival // Coflows from this one on were registered after the removal.
 	number plan.Turnover
 }
 
@@ -33,7 +32,7 @@ func (r *Registry) noteDepartures(c Configure) {
 				r.turnover++
 			}
 			delete(r.starts, id)
-			all = append(all, departure{id, h.Name, r.LastArrival() + 1, r.turnover})
+			all = append(all, departure{id, h.Name, r.turnover})
 		}
 	}
 	oldest := plan.Turnover(math.MaxUint64) // of the tickets that may be in use. A queued coflow's is 0, as if it were unknown.
@@ -58,9 +57,9 @@ func (r *Registry) cluster() plan.Cluster {
 }
 
 func encodeDeparture(d departure) *storev1.Departure {
-	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Before: uint64(d.before), Number: uint64(d.number)}
+	return &storev1.Departure{Host: uint32(d.host), Name: d.name, Number: uint64(d.number)}
 }
 
 func decodeDeparture(d *storev1.Departure) departure {
-	return departure{coflow.Host(d.Host), d.Name, coflow.Arrival(d.Before), plan.Turnover(d.Number)}
+	return departure{coflow.Host(d.Host), d.Name, plan.Turnover(d.Number)}
 }

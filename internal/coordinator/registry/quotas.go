@@ -212,7 +212,7 @@ func (s *Setup) Template(q Quota) coflow.Ticket {
 
 // News returns what to tell a home of the tenant's quota that has an ID.
 func (r *Registry) News(clock coflow.Arrival, t coflow.Tenant, id coflow.ID) home.News {
-	news := home.News{Recalled: true, Clock: max(r.clock, clock), Turnover: uint32(r.turnover), HostsGone: r.setup.hostsGone()}
+	news := home.News{Recalled: true, Clock: max(r.clock, clock), Turnover: uint32(r.turnover)}
 	if q := r.quotaWith(id); q != nil && q.Tenant == t {
 		tenant, _ := r.setup.Tenant(t)
 		limit := r.setup.Enforced().Active

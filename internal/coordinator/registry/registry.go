@@ -149,9 +149,6 @@ func (r *Registry) LastID() coflow.ID { return r.lastID }
 // LastArrival returns an order that no coflow is above.
 func (r *Registry) LastArrival() coflow.Arrival { return r.clock.Or(r.lastID) }
 
-// Turnover counts the starts and removals of agents.
-func (r *Registry) Turnover() plan.Turnover { return r.turnover }
-
 // StateOf answers for any ID, also one that has been forgotten or has not been given out yet.
 func (r *Registry) StateOf(id coflow.ID) coflow.State {
 	if c := r.live[id]; c != nil {

@@ -364,9 +364,6 @@ func (a *agent) takeLease(now coflow.Time, l *wire.Lease) {
 	a.leasedAt = now
 	a.markBudget = l.MarkBudget
 	a.missing = append(a.missing[:0], l.Missing...)
-	if l.Prompt {
-		a.reportBy(a.pace.Urgent(now))
-	}
 	a.leaseLife = l.Settings.Lease
 	a.prolongLease(now, l)
 	if !l.Resync {

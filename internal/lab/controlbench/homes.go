@@ -101,14 +101,14 @@ func (c *worker) registerDurably(ctx context.Context, tenant int, r client.Regis
 }
 
 func (h *jobHome) redeem(ctx context.Context, admitted *home.Coflow, r client.Registration) (coflow.ID, error) {
-	asked, answer := time.Now(), new(apiv1.RegisterResponse)
+	answer := new(apiv1.RegisterResponse)
 	claims, key := admitted.Ticket()
 	ticket, err := h.node.SignProvisional(key.(trust.QuotaKey), claims)
 	if err == nil {
-		err = h.clients[h.tenant].Redeem(ctx, &apiv1.RegisterRequest{
+		err = h.clients[h.tenant].Call(ctx, apiv1.CoflowServiceRegisterProcedure, &apiv1.RegisterRequest{
 			Name: r.Name, Hosts: r.Hosts, IdleTimeout: durationpb.New(r.IdleTimeout), Caller: rand.Uint64(), Provisional: true,
 			ProvisionalTicket: ticket, KeyProof: key.(trust.QuotaKey).Proof,
-		}, answer, asked)
+		}, answer)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

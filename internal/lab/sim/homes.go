@@ -69,9 +69,8 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	provisional.Start, provisional.End, provisional.Result, provisional.Reason = c.now, c.now, record.Errored, "provisional"
 	c.history.AddCall(provisional)
 	r.provisional = true
-	signedAt := c.now
 	c.viaHome(r, func() {
-		c.call(call, redemption(registry.Redeem(reg), signedAt), func(got registry.Coflow, err error) { c.redeemed(r, got, err) })
+		c.call(call, redemption(registry.Redeem(reg)), func(got registry.Coflow, err error) { c.redeemed(r, got, err) })
 	})
 	c.launchRun(r, ticket)
 	return true
@@ -100,30 +99,19 @@ func (c *control) redeemed(r *run, got registry.Coflow, err error) {
 	c.awaitEnd(r)
 }
 
-// untimed stands for the signing of a ticket whose holder is not asked about starts, or has answered.
-const untimed = coflow.Never
-
 // redemption is what the leader does with a provisional ticket. As a real one does, a new leader hears the hosts before it
-// registers a late ticket, so that its first answer has the count. Starts that the home has missed cost a round trip.
-func redemption(x registry.Redeem, signedAt coflow.Time) request {
+// registers a late ticket, so that its first answer has the count.
+func redemption(x registry.Redeem) request {
 	const lateAfter, failoverBacklog = 500 * time.Millisecond, time.Second
 	return func(l *leader, answer func(registry.Coflow, error)) {
 		switch c := l.c; {
 		case c.latest != l:
 			answer(registry.Coflow{}, errLost)
 		case c.arrival() >= x.Arrival.Add(lateAfter) && c.now < l.began+failoverBacklog && !l.planner.HasHeardAll():
-			c.after(plan.CheckpointPeriod, func() { redemption(x, signedAt)(l, answer) })
+			c.after(plan.CheckpointPeriod, func() { redemption(x)(l, answer) })
 		default:
 			x.Service = l.planner.EarlyService(x.ID)
-			missed := l.planner.MissedStarts(c.now, x.Turnover)
-			if len(missed) == 0 || signedAt == untimed {
-				l.propose(x, answer)
-				return
-			}
-			c.after(c.RoundTrip, func() {
-				x.Turnover = max(x.Turnover, plan.Turnover(coflow.TurnoverBefore(c.now-signedAt, missed)))
-				redemption(x, untimed)(l, answer)
-			})
+			l.propose(x, answer)
 		}
 	}
 }
@@ -195,7 +183,7 @@ func (l *leader) takeOver(ages registry.QuotaAges) {
 	c := l.c
 	for _, id := range l.planner.Orphans() {
 		if tenant, unredeemed := c.registry.Unredeemed(id); unredeemed {
-			redemption(registry.Redeem{ID: id, Tenant: tenant, Arrival: c.arrival()}, untimed)(l, func(registry.Coflow, error) {})
+			redemption(registry.Redeem{ID: id, Tenant: tenant, Arrival: c.arrival()})(l, func(registry.Coflow, error) {})
 		}
 	}
 	for _, fence := range ages.Overdue(c.registry, c.now) {

@@ -23,8 +23,6 @@ type Report struct {
 	Prompt      bool        // flows wait for a lease that answers this report
 	Crowded     bool        // the host is over its MarkBudget, and may be withholding watermarks
 
-	// Unread, unless it is zero, says that programs had given orders before this lease came, which the agent has yet to read.
-	Unread Fence
 	// LeaseAge is how long before SentAt the agent took Lease, or 0. It dates the report on the leader's clock.
 	LeaseAge time.Duration
 	// LacksGrowth says that the counts which have merely grown wait for the next heartbeat.
@@ -35,9 +33,6 @@ type Report struct {
 	LastRows []HostCoflow
 	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
 	Uncounted []coflow.ID
-	// HadConnections says that this agent may have had a connection of a coflow that a lease of this epoch has called Revived,
-	// or has seen a host leave that may have had one.
-	HadConnections bool
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
@@ -56,28 +51,15 @@ type Report struct {
 	Bursts    []Burst       // those that have ended, and with the counts those that run
 	Marks     []Watermark   // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
-	Tallies      []CoflowTally // as Marks. A coflow is Held while its tally or some of its watermarks have yet to follow.
-	RefusedMoves []RefusedMove // the new ones, or the latest in a full report
-	Uptime       time.Duration // of the agent. 0 says nothing.
+	Tallies []CoflowTally // as Marks. A coflow is Held while its tally or some of its watermarks have yet to follow.
+	Uptime  time.Duration // of the agent. 0 says nothing.
 }
 
-// A CoflowTally is the reporting agent's tally of one coflow's connections.
+// A CoflowTally is what the reporting agent has seen of one coflow's connections, at either end. No leader asks for it.
 type CoflowTally struct {
 	Coflow coflow.ID
 	coflow.Tally
 	Open bool // Some have yet to end.
-	// AtExit says that it is what an exit has seen of tunnels from Entrance. It counts for that host, whose job answers for them.
-	AtExit   bool
-	Entrance coflow.Host
-	// Turnover is from the coflow's ticket, which a leader that has adopted it has never seen.
-	Turnover uint32
-}
-
-// A RefusedMove says that a tenant's pool was ordered to a coflow with a ticket that the agent could not verify, so its
-// client may have written in vain. Only the leader knows whether the coflow is that tenant's.
-type RefusedMove struct {
-	Coflow coflow.ID
-	Tenant coflow.Tenant
 }
 
 // A Watermark says that so many bytes of one attempt at a flow have been sent. Either end may say so, at any time and in any
@@ -219,7 +201,6 @@ type Lease struct {
 	Answers     coflow.Time   // SentAt of the newest report that the lease reflects
 	Renews      coflow.Time   // See IsRenewal.
 	Resync      bool          // the leader has missed a report, and wants a full one
-	Prompt      bool          // the leader waits for a report that was made after this lease came
 	ReportGap   time.Duration // the least time between reports of changes; it also lengthens the heartbeat
 	Backoff     time.Duration // the least time between any two reports, while the leader is overloaded
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many watermarks and twice as many rows; or 0 for any number
@@ -243,17 +224,10 @@ type Lease struct {
 	Uplink []UplinkShare
 	// AckRates replace AckRate for the tenants that the last report named in MoreAcks.
 	AckRates []AckRate
-	// Fenced are sealed coflows for which the host must take no more connections, although it may not know them. Every lease
-	// names them until the host has reported one of those.
-	Fenced []coflow.ID
-	// Revived are those of them that are from before a restore, and whose seals name only streams.
-	Revived []coflow.ID
 	// SavedAcks are those of the last report's UnsavedAcks that the log has.
 	SavedAcks []coflow.FlowKey
 	// NextUsed follows the host's last UsedNumber that the log has, which is from UsedBy. It is 0 if the log cannot hold such numbers.
 	UsedBy, NextUsed uint64
-	// CommitsRetries is false only from a leader of protocol 12, which knows nothing of held retries.
-	CommitsRetries bool
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
 	Missing []coflow.Host
 

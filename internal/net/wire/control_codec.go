@@ -16,7 +16,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
-	r.MoreAcks, r.Uncounted, r.RefusedMoves, r.Bursts = nil, nil, nil, nil // Each report may keep its own, which are nearly always empty.
+	r.MoreAcks, r.Uncounted, r.Bursts = nil, nil, nil // Each report may keep its own, which are nearly always empty.
 	r.LastRows = nil
 	r.Used, r.Delays, r.UnsavedAcks = nil, nil, nil
 	return decode(src, r, (*Report).walk)
@@ -41,14 +41,11 @@ func (r *Report) walk(f *fields) {
 	integer(f, 18, &r.Uptime)
 	integer(f, 24, &r.Busy)
 	boolean(f, 25, &r.Draining)
-	nested(f, 42, &r.Unread, (*Fence).walk)
-	list(f, 43, &r.RefusedMoves, (*RefusedMove).walk)
 	boolean(f, 50, &r.Prompt)
 	list(f, 52, &r.MoreAcks, func(t *coflow.Tenant, f *fields) { integer(f, 1, t) })
 	list(f, 58, &r.Crossings, (*Crossing).walk)
 	boolean(f, 60, &r.Crowded)
 	list(f, 61, &r.Uncounted, walkID)
-	boolean(f, 63, &r.HadConnections)
 	integer(f, 65, &r.LeaseAge)
 	boolean(f, 66, &r.LacksGrowth)
 	list(f, 81, &r.UnsavedAcks, walkKey)
@@ -61,20 +58,12 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 97, &r.InPlaceFault)
 }
 
-func (m *RefusedMove) walk(f *fields) {
-	integer(f, 1, &m.Coflow)
-	integer(f, 2, &m.Tenant)
-}
-
 func (t *CoflowTally) walk(f *fields) {
 	integer(f, 1, &t.Coflow)
 	text(f, 9, &t.Cause)
 	integer(f, 13, &t.Outcome)
 	boolean(f, 14, &t.Open)
-	boolean(f, 15, &t.AtExit)
-	integer(f, 16, &t.Entrance)
 	integer(f, 30, &t.Bytes)
-	integer(f, 40, &t.Turnover)
 }
 
 func (m *Watermark) pack(r *row) int {
@@ -211,8 +200,6 @@ func (l *Lease) Set(from *Lease) {
 	l.SavedAcks = slices.Clone(from.SavedAcks)
 	l.Missing = slices.Clone(from.Missing)
 	l.Uplink = slices.Clone(from.Uplink)
-	l.Fenced = slices.Clone(from.Fenced)
-	l.Revived = slices.Clone(from.Revived)
 }
 
 func (l *Lease) walk(f *fields) {
@@ -230,7 +217,6 @@ func (l *Lease) walk(f *fields) {
 	list(f, 12, &l.Ended, (*Ended).walk)
 	integer(f, 13, &l.Renews)
 	integer(f, 14, &l.Revision)
-	boolean(f, 15, &l.Prompt)
 	integer(f, 16, &l.Backoff)
 	list(f, 50, &l.Closed, (*Closed).walk)
 	integer(f, 51, &l.ClosedUpTo)
@@ -243,9 +229,6 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
-	boolean(f, 72, &l.CommitsRetries)
-	list(f, 74, &l.Fenced, walkID)
-	list(f, 76, &l.Revived, walkID)
 	list(f, 81, &l.SavedAcks, walkKey)
 	integer(f, 82, &l.NextUsed)
 	integer(f, 84, &l.UsedBy)

@@ -75,7 +75,7 @@ func TestDecodingLeavesNothingOfTheLastMessage(t *testing.T) {
 		&Lease{
 			Settings: coflow.DefaultSettings(), Tenants: []TenantTerms{{}}, Coflows: []CoflowTerms{{}}, SavedAcks: []coflow.FlowKey{},
 			Sealed: []Sealed{{Seal: coflow.Seal{Flows: coflow.FlowSet{}, Attempts: coflow.NamedAttempts{}}}}, Ended: []Ended{}, Closed: []Closed{}, AckRates: []AckRate{},
-			Missing: []coflow.Host{}, Uplink: []UplinkShare{}, Revived: []coflow.ID{}, Fenced: []coflow.ID{},
+			Missing: []coflow.Host{}, Uplink: []UplinkShare{},
 		},
 	}
 	for i, sent := range sparse {

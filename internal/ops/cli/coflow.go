@@ -43,7 +43,7 @@ answer of a coordinator, as to "show", acknowledges the registration.`,
 	flags := cmd.Flags()
 	jobFlag(cmd, &r.Job)
 	flags.StringSliceVar(&r.Hosts, "hosts", nil, "the `names` of the hosts that will send or receive, if known")
-	flags.StringSliceVar(&r.Entrances, "entrances", nil, "the `names` of the hosts on which the ticket will open connections; every seal then covers those")
+	flags.StringSliceVar(&r.Entrances, "entrances", nil, "the `names` of hosts that will open connections; with any, the ticket opens them on every host, and without, on none")
 	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
 	flags.StringVar(&r.Continues, "continues", "", "the `name` of an earlier attempt, whose attained service this one inherits")
 	flags.StringVar(&r.Tenant, "tenant", "", "with an administrator's token, the tenant to register for")
@@ -129,34 +129,31 @@ func newSealCommand() *cobra.Command {
 		Use:   "seal COFLOW",
 		Short: "Name the flows that make a coflow complete",
 		Long: `Seal closes a coflow, given by ID or name, to all flows but those that it names, which need not be open yet.
-The coflow is complete once a receiver has acknowledged each of them. A coflow that has TCP connections needs
---tunnels: without that they are reset, and no host is asked whether it had any. But every seal takes in the connections
-of the entrances that the registration named, as those of forward, blocks and the connectors do.
+A coflow of streams is complete once a receiver has acknowledged each of them.
 
-A coflow of connections fails if bytes are known to be lost, and is unverified if the agents cannot tell, as after a
-restart. --accept-broken turns such a failure into unverified, and --received turns unverified into complete.`,
+A coflow that was registered with entrances has TCP connections. It is complete only by --received, which passes on
+your receivers' word that they have everything. Without that it ends unverified. It fails if a connection is known to
+have broken, unless you also give --accept-broken.`,
 		Example: "  shufflefair seal nightly-42 --flows 16\n  shufflefair seal 893885519494370 --ids 0-7,100",
 	}
 	count := cmd.Flags().Uint32("flows", 0, "the flows numbered from 0 up to, and not including, this `count`")
 	attempts := cmd.Flags().StringSlice("attempts", nil, "the least attempt that will do for each flow that is sent again, as `flow=attempt`, such as 3=1,7=2")
 	ids := cmd.Flags().StringSlice("ids", nil, "flows by `number`, such as 0-7,100")
-	// This makes complete cover connections too; that was not measured. It is off because the seal must then wait for hosts.
-	// Turn it on whenever the ticket may have opened a connection. See journal/bugs/clients/a-seal-of-flows-hid-a-lost-connection.md.
-	tunnels := cmd.Flags().Bool("tunnels", false, "all the tunnels that agents have taken for it")
-	hosts := cmd.Flags().StringSlice("hosts", nil, "with --tunnels, the `names` of all hosts on which one was opened; without it, every host must answer")
+	tunnels := cmd.Flags().Bool("tunnels", false, "the coflow's connections")
+	cmd.Flags().StringSlice("hosts", nil, "has no effect, since no seal asks the `hosts`")
 	// This spares a job that retries the failure of its coflow; how often was not measured. It is off because wait can then
 	// succeed although bytes were lost. Turn it on only if the programs check their own results. See
 	// journal/bugs/endings/a-lost-upload-made-a-complete-coflow.md.
 	acceptBroken := cmd.Flags().Bool("accept-broken", false, "with --tunnels, let broken connections fail nothing, and take unverified for a success")
-	// This completes a coflow whose agents lack the evidence. It is off because nothing checks that word. Turn it on once every
-	// receiver has said so. See journal/decisions/when-a-client-gives-its-word.md.
-	received := cmd.Flags().Bool("received", false, "with --tunnels, say that every receiver has all its bytes, as the job has checked")
+	// Only this completes connections. It is off because nothing checks that word. Turn it on once every receiver has said so.
+	// See journal/decisions/only-the-jobs-word.md.
+	received := cmd.Flags().Bool("received", false, "say that every receiver has all its bytes, as the job has checked")
 	// This spares a script the call of wait. It is off because a job may seal before its flows begin. Turn it on if nothing is
 	// left to do but wait. See journal/decisions/only-the-log-confirms.md.
 	delivered := cmd.Flags().Bool("wait-delivered", false, "wait until every receiver has its bytes, and the coflow is complete")
 	cmd.MarkFlagsOneRequired("flows", "ids", "tunnels")
 	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
-		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, Hosts: *hosts, AcceptBroken: *acceptBroken, Received: *received}
+		seal := client.Seal{Flows: coflow.FirstFlows(int(*count)), Tunnels: *tunnels, AcceptBroken: *acceptBroken, Received: *received}
 		if len(*ids) == 0 && (cmd.Flags().Changed("ids") || !cmd.Flags().Changed("flows") && !*tunnels) {
 			return client.Coflow{}, badInputf("the seal names no flows: write --ids like 5 or 0-7, or give --flows 0 for a coflow that has none")
 		}

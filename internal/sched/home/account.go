@@ -35,7 +35,7 @@ type News struct {
 	Recalled bool // The quota must admit no more, since its room is needed, it is from before a restore, or it is gone.
 	Clock    coflow.Arrival
 
-	Turnover, HostsGone uint32 // as in coflow.Ticket
+	Turnover uint32 // as in coflow.Ticket
 }
 
 // A Question is what a home asks the leader for an account.
@@ -74,7 +74,7 @@ func (q *quota) clock(now coflow.Time) coflow.Arrival { return q.news.Clock.Add(
 // hear takes answers in any order.
 func (q *quota) hear(now coflow.Time, news News) {
 	q.retired = q.retired || news.Recalled
-	q.news.Turnover, q.news.HostsGone = max(q.news.Turnover, news.Turnover), max(q.news.HostsGone, news.HostsGone)
+	q.news.Turnover = max(q.news.Turnover, news.Turnover)
 	if news.Clock > q.clock(now) {
 		q.news.Clock, q.heardAt = news.Clock, now
 	}
@@ -90,10 +90,7 @@ func (q *quota) issue(now coflow.Time, r Registration) coflow.Ticket {
 	}
 	t := q.Template
 	t.Coflow, t.Width, t.Arrival = first+coflow.ID(*taken), uint32(r.Width), q.clock(now)
-	t.Turnover, t.HostsGone = q.news.Turnover, q.news.HostsGone
-	if r.IsEntrance {
-		t.Entrances, t.AnyEntrance = coflow.ListEntrances(t.Origin.Home), r.AnyEntrance
-	}
+	t.Turnover, t.Connections = q.news.Turnover, r.IsEntrance
 	*taken++
 	q.unsettled++
 	q.running++
@@ -227,12 +224,12 @@ type UsedIDs struct {
 
 // A Revision stays the same for as long as a SavedQuota need not be stored again.
 type Revision struct {
-	used                UsedIDs
-	turnover, hostsGone uint32 // With old ones, the next agent's tickets would doubt agents that are older than they are.
+	used     UsedIDs
+	turnover uint32 // With an old one, the counts of the next agent's tickets would stay lower bounds.
 }
 
 // Revision returns the quota's revision.
-func (s SavedQuota) Revision() Revision { return Revision{s.Used, s.News.Turnover, s.News.HostsGone} }
+func (s SavedQuota) Revision() Revision { return Revision{s.Used, s.News.Turnover} }
 
 // Save returns the quota in use, if there is one.
 func (a *Account) Save(now coflow.Time) SavedQuota {

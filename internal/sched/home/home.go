@@ -20,9 +20,8 @@ import "github.com/shufflefair/shufflefair/internal/coflow"
 
 // A Registration is what a home needs to know of a new coflow. One with an entrance on another host is for the leader.
 type Registration struct {
-	Width       int  // how many hosts the job has stated
-	IsEntrance  bool // The job may open connections on the home's host.
-	AnyEntrance bool // So is every other host.
+	Width      int  // how many hosts the job has stated
+	IsEntrance bool // The coflow is for connections.
 }
 
 // Admit returns a new coflow, or nil if the leader must be asked. The caller must Settle or Drop it.

@@ -110,7 +110,7 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 		kept := &b.reports[i]
 		kept.Coflows, kept.Acks, kept.Marks, kept.Tallies = nil, nil, nil, nil
 		kept.Shares, kept.Crossings = keep(&b.shares, r.Shares), keep(&b.crossings, r.Crossings)
-		if len(r.RefusedMoves)+len(r.Uncounted) > 0 {
+		if len(r.Uncounted) > 0 {
 			b.unusual = append(b.unusual, i)
 		}
 		b.rows += Rows(r)

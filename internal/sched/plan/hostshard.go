@@ -237,8 +237,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
 		ClosedUpTo:  p.config.ClosedUpTo,
 
-		CommitsRetries: true,
-		SavedAcks:      p.savedAcks(h),
+		SavedAcks: p.savedAcks(h),
 	}
 	if h.crowded {
 		l.Missing = p.missing

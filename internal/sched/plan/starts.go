@@ -1,19 +1,15 @@
 package plan
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// An agent knows only of the connections that it has carried itself. So its answer covers a coflow only if it was running
-// before the coflow had a ticket. The log's order shows that without a clock: it numbers each start of an agent and each
-// removal of a host, and gives each coflow the number that it had reached by then.
-//
-// A home that hears no leader signs tickets with an old number. Whoever has timed such a ticket can raise that; see MissedStarts.
+// An agent knows only of the bytes that it has carried itself, or that an earlier one has saved. So a coflow's count is exact only
+// if every agent was running before the coflow had a ticket. The log's order shows that without a clock: it numbers each start of
+// an agent and each removal of a host, and gives each coflow the number that it had reached by then.
 
 // A Turnover counts the starts and removals that the log has recorded.
 type Turnover uint64
@@ -105,34 +101,4 @@ func (p *Planner) lastTurnover() (last Turnover) {
 		last = max(last, gone.Number)
 	}
 	return last
-}
-
-// maxMissedStarts bounds one answer.
-const maxMissedStarts = 256
-
-// MissedStarts lists the starts of the present agents that the log has recorded after t. The list ends before a removal,
-// and before an agent that this leader has not heard.
-func (p *Planner) MissedStarts(now coflow.Time, t Turnover) (missed []coflow.MissedStart) {
-	for _, h := range p.sortedHosts {
-		if h.recorded.Number > t {
-			s := coflow.MissedStart{Turnover: uint32(h.recorded.Number)}
-			if h.isRecorded() && h.startedAt != 0 {
-				s.Uptime = now - h.startedAt
-			}
-			missed = append(missed, s)
-		}
-	}
-	for _, gone := range p.removals {
-		if gone.Number > t {
-			missed = append(missed, coflow.MissedStart{Turnover: uint32(gone.Number)})
-		}
-	}
-	slices.SortFunc(missed, func(a, b coflow.MissedStart) int { return cmp.Compare(a.Turnover, b.Turnover) })
-	for i := range missed {
-		if missed[i].Uptime == 0 || i == maxMissedStarts {
-			return missed[:i]
-		}
-		missed[i].Uptime = min(missed[i].Uptime, missed[max(i-1, 0)].Uptime)
-	}
-	return missed
 }

@@ -64,7 +64,7 @@ type Admission struct {
 	Inherited bool
 	// Turnover is what the log had reached before the coflow could have had a ticket, or 0 if that is not known.
 	Turnover Turnover
-	// Revived says that the cluster has since lost history. The coflow may have ended in that, and agents then dropped its tallies.
+	// Revived says that the cluster has since lost history. The coflow may have had more bytes and callers in that.
 	Revived bool
 }
 

@@ -59,6 +59,3 @@ func anchor() (start time.Time, origin coflow.Time) {
 	}
 	return start, origin
 }
-
-// LongestSince is time.Since, but errs on the long side. A monotonic clock stops while its machine sleeps.
-func LongestSince(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }

@@ -52,9 +52,6 @@ const (
 	CoflowServiceLeaseQuotaProcedure = "/shufflefair.v1.CoflowService/LeaseQuota"
 	// CoflowServiceHandOverProcedure is the fully-qualified name of the CoflowService's HandOver RPC.
 	CoflowServiceHandOverProcedure = "/shufflefair.v1.CoflowService/HandOver"
-	// CoflowServiceAddEntranceProcedure is the fully-qualified name of the CoflowService's AddEntrance
-	// RPC.
-	CoflowServiceAddEntranceProcedure = "/shufflefair.v1.CoflowService/AddEntrance"
 	// CoflowServiceWatchLeaderProcedure is the fully-qualified name of the CoflowService's WatchLeader
 	// RPC.
 	CoflowServiceWatchLeaderProcedure = "/shufflefair.v1.CoflowService/WatchLeader"
@@ -82,8 +79,6 @@ type CoflowServiceClient interface {
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
 	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
-	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose ticket does not name it.
-	AddEntrance(context.Context, *AddEntranceRequest) (*AddEntranceResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -153,12 +148,6 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(coflowServiceMethods.ByName("HandOver")),
 			connect.WithClientOptions(opts...),
 		),
-		addEntrance: connect.NewClient[AddEntranceRequest, AddEntranceResponse](
-			httpClient,
-			baseURL+CoflowServiceAddEntranceProcedure,
-			connect.WithSchema(coflowServiceMethods.ByName("AddEntrance")),
-			connect.WithClientOptions(opts...),
-		),
 		watchLeader: connect.NewClient[WatchLeaderRequest, WatchLeaderResponse](
 			httpClient,
 			baseURL+CoflowServiceWatchLeaderProcedure,
@@ -179,7 +168,6 @@ type coflowServiceClient struct {
 	getStandingTicket *connect.Client[GetStandingTicketRequest, GetStandingTicketResponse]
 	leaseQuota        *connect.Client[LeaseQuotaRequest, LeaseQuotaResponse]
 	handOver          *connect.Client[HandOverRequest, HandOverResponse]
-	addEntrance       *connect.Client[AddEntranceRequest, AddEntranceResponse]
 	watchLeader       *connect.Client[WatchLeaderRequest, WatchLeaderResponse]
 }
 
@@ -264,15 +252,6 @@ func (c *coflowServiceClient) HandOver(ctx context.Context, req *HandOverRequest
 	return nil, err
 }
 
-// AddEntrance calls shufflefair.v1.CoflowService.AddEntrance.
-func (c *coflowServiceClient) AddEntrance(ctx context.Context, req *AddEntranceRequest) (*AddEntranceResponse, error) {
-	response, err := c.addEntrance.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // WatchLeader calls shufflefair.v1.CoflowService.WatchLeader.
 func (c *coflowServiceClient) WatchLeader(ctx context.Context, req *WatchLeaderRequest) (*WatchLeaderResponse, error) {
 	response, err := c.watchLeader.CallUnary(ctx, connect.NewRequest(req))
@@ -304,8 +283,6 @@ type CoflowServiceHandler interface {
 	LeaseQuota(context.Context, *LeaseQuotaRequest) (*LeaseQuotaResponse, error)
 	// HandOver is for agents, which show their passes. It commits what a home has taken from a job whose token it has lost.
 	HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error)
-	// AddEntrance is for agents. It makes the caller's host an entrance of a coflow whose ticket does not name it.
-	AddEntrance(context.Context, *AddEntranceRequest) (*AddEntranceResponse, error)
 	// WatchLeader tells what the member that is asked knows of the leader. It is never forwarded.
 	WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error)
 }
@@ -371,12 +348,6 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(coflowServiceMethods.ByName("HandOver")),
 		connect.WithHandlerOptions(opts...),
 	)
-	coflowServiceAddEntranceHandler := connect.NewUnaryHandlerSimple(
-		CoflowServiceAddEntranceProcedure,
-		svc.AddEntrance,
-		connect.WithSchema(coflowServiceMethods.ByName("AddEntrance")),
-		connect.WithHandlerOptions(opts...),
-	)
 	coflowServiceWatchLeaderHandler := connect.NewUnaryHandlerSimple(
 		CoflowServiceWatchLeaderProcedure,
 		svc.WatchLeader,
@@ -403,8 +374,6 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 			coflowServiceLeaseQuotaHandler.ServeHTTP(w, r)
 		case CoflowServiceHandOverProcedure:
 			coflowServiceHandOverHandler.ServeHTTP(w, r)
-		case CoflowServiceAddEntranceProcedure:
-			coflowServiceAddEntranceHandler.ServeHTTP(w, r)
 		case CoflowServiceWatchLeaderProcedure:
 			coflowServiceWatchLeaderHandler.ServeHTTP(w, r)
 		default:
@@ -450,10 +419,6 @@ func (UnimplementedCoflowServiceHandler) LeaseQuota(context.Context, *LeaseQuota
 
 func (UnimplementedCoflowServiceHandler) HandOver(context.Context, *HandOverRequest) (*HandOverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.HandOver is not implemented"))
-}
-
-func (UnimplementedCoflowServiceHandler) AddEntrance(context.Context, *AddEntranceRequest) (*AddEntranceResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.AddEntrance is not implemented"))
 }
 
 func (UnimplementedCoflowServiceHandler) WatchLeader(context.Context, *WatchLeaderRequest) (*WatchLeaderResponse, error) {

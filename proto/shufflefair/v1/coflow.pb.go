@@ -33,7 +33,7 @@ const (
 	State_STATE_COMPLETE    State = 3
 	State_STATE_CANCELLED   State = 4
 	State_STATE_FAILED      State = 5
-	// Scheduling is over, and no loss is known that the job has not accepted, but the evidence for complete is missing.
+	// Its connections are over, and no break is known that the job has not accepted, but no seal has said received.
 	State_STATE_UNVERIFIED State = 6
 )
 
@@ -397,19 +397,14 @@ type RegisterRequest struct {
 	// A provisional ticket to redeem. The call returns once the coflow is durable, under the ticket's id. If the answer has
 	// another id, the name was taken and the ticket is void.
 	ProvisionalTicket string `protobuf:"bytes,8,opt,name=provisional_ticket,json=provisionalTicket,proto3" json:"provisional_ticket,omitempty"`
-	// The hosts on which this caller may open tunnels. Those of every registration of the name are kept, and added to a
-	// seal that names hosts. A seal of flows alone takes in their tunnels too. A host that is new to a sealed coflow is a
-	// conflict.
+	// Name any host to register the coflow for connections. Its ticket then opens them on every host, with no leader.
+	// Without one the coflow is for streams alone, and a later registration that names one is a conflict.
 	Entrances []string `protobuf:"bytes,9,rep,name=entrances,proto3" json:"entrances,omitempty"`
-	// With entrances, it makes every host one, so that none needs a leader for its first connection. A seal that does not
-	// say received must then hear from every host of the cluster.
+	// It has no effect: any entrance stands for all.
 	AnyEntrance bool `protobuf:"varint,21,opt,name=any_entrance,json=anyEntrance,proto3" json:"any_entrance,omitempty"`
-	// A random number that tells this caller from others who share the name. Its seal repeats it. 0 does without.
+	// A random number that tells this caller from others who share the name. Its seal repeats it. All who give 0 count as one.
+	// A caller or an entrance that is new to a sealed coflow is a conflict.
 	Caller uint64 `protobuf:"varint,10,opt,name=caller,proto3" json:"caller,omitempty"`
-	// These go with provisional_ticket, whose home may have missed the starts of agents. With ask_of_starts the answer may be the
-	// error ABORTED, with MissedStarts in its details. Repeat the call without it, and with the turnover that those show.
-	AskOfStarts bool   `protobuf:"varint,11,opt,name=ask_of_starts,json=askOfStarts,proto3" json:"ask_of_starts,omitempty"`
-	Turnover    uint32 `protobuf:"varint,12,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	// For agents only. It proves that the caller has the key of provisional_ticket. The leader then need not check that ticket's
 	// signature, and may answer with the same ticket.
 	KeyProof []byte `protobuf:"bytes,13,opt,name=key_proof,json=keyProof,proto3" json:"key_proof,omitempty"`
@@ -531,20 +526,6 @@ func (x *RegisterRequest) GetCaller() uint64 {
 	return 0
 }
 
-func (x *RegisterRequest) GetAskOfStarts() bool {
-	if x != nil {
-		return x.AskOfStarts
-	}
-	return false
-}
-
-func (x *RegisterRequest) GetTurnover() uint32 {
-	if x != nil {
-		return x.Turnover
-	}
-	return 0
-}
-
 func (x *RegisterRequest) GetKeyProof() []byte {
 	if x != nil {
 		return x.KeyProof
@@ -565,105 +546,6 @@ func (x *RegisterRequest) GetAcceptDoubtfulService() bool {
 		return x.AcceptDoubtfulService
 	}
 	return false
-}
-
-// MissedStarts are those that the log has recorded beyond a provisional ticket's turnover, in its order.
-type MissedStarts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Starts        []*MissedStart         `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MissedStarts) Reset() {
-	*x = MissedStarts{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MissedStarts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MissedStarts) ProtoMessage() {}
-
-func (x *MissedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MissedStarts.ProtoReflect.Descriptor instead.
-func (*MissedStarts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *MissedStarts) GetStarts() []*MissedStart {
-	if x != nil {
-		return x.Starts
-	}
-	return nil
-}
-
-// A MissedStart gives the true turnover of a ticket that is younger than its uptime.
-type MissedStart struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Turnover uint32                 `protobuf:"varint,1,opt,name=turnover,proto3" json:"turnover,omitempty"`
-	// The agent of this start, and those of all the earlier ones, have run for at least this long.
-	Uptime        *durationpb.Duration `protobuf:"bytes,2,opt,name=uptime,proto3" json:"uptime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MissedStart) Reset() {
-	*x = MissedStart{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MissedStart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MissedStart) ProtoMessage() {}
-
-func (x *MissedStart) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MissedStart.ProtoReflect.Descriptor instead.
-func (*MissedStart) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *MissedStart) GetTurnover() uint32 {
-	if x != nil {
-		return x.Turnover
-	}
-	return 0
-}
-
-func (x *MissedStart) GetUptime() *durationpb.Duration {
-	if x != nil {
-		return x.Uptime
-	}
-	return nil
 }
 
 type HandOverRequest struct {
@@ -688,7 +570,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +582,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +595,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HandOverRequest) GetRegistration() *RegisterRequest {
@@ -776,7 +658,7 @@ type SpentQuotas struct {
 
 func (x *SpentQuotas) Reset() {
 	*x = SpentQuotas{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +670,7 @@ func (x *SpentQuotas) String() string {
 func (*SpentQuotas) ProtoMessage() {}
 
 func (x *SpentQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +683,7 @@ func (x *SpentQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentQuotas.ProtoReflect.Descriptor instead.
 func (*SpentQuotas) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SpentQuotas) GetFirstIds() []uint64 {
@@ -819,7 +701,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +713,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,97 +726,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
-}
-
-type AddEntranceRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ticket with which a program wants to open a connection.
-	Ticket string `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// Refuses a sealed coflow, even if the seal covers the host. The agent cannot tell whether its host has answered that seal.
-	UnlessSealed  bool `protobuf:"varint,2,opt,name=unless_sealed,json=unlessSealed,proto3" json:"unless_sealed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AddEntranceRequest) Reset() {
-	*x = AddEntranceRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AddEntranceRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AddEntranceRequest) ProtoMessage() {}
-
-func (x *AddEntranceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AddEntranceRequest.ProtoReflect.Descriptor instead.
-func (*AddEntranceRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *AddEntranceRequest) GetTicket() string {
-	if x != nil {
-		return x.Ticket
-	}
-	return ""
-}
-
-func (x *AddEntranceRequest) GetUnlessSealed() bool {
-	if x != nil {
-		return x.UnlessSealed
-	}
-	return false
-}
-
-type AddEntranceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AddEntranceResponse) Reset() {
-	*x = AddEntranceResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AddEntranceResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AddEntranceResponse) ProtoMessage() {}
-
-func (x *AddEntranceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AddEntranceResponse.ProtoReflect.Descriptor instead.
-func (*AddEntranceResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{5}
 }
 
 // A Stale says that a registration was not in its tenant's generation.
@@ -947,7 +739,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +751,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +764,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stale) GetGeneration() uint64 {
@@ -993,7 +785,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +797,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +810,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegisterResponse) GetCoflow() *Coflow {
@@ -1046,7 +838,7 @@ type FlowRange struct {
 
 func (x *FlowRange) Reset() {
 	*x = FlowRange{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +850,7 @@ func (x *FlowRange) String() string {
 func (*FlowRange) ProtoMessage() {}
 
 func (x *FlowRange) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +863,7 @@ func (x *FlowRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowRange.ProtoReflect.Descriptor instead.
 func (*FlowRange) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FlowRange) GetFirst() uint64 {
@@ -1098,21 +890,20 @@ type SealRequest struct {
 	// The least attempt that will do, for up to 65,536 of those flows. Name one for each flow that is sent again after it may have
 	// been delivered. It need not be open yet. For any other flow, the first attempt that is delivered will do.
 	Attempts map[uint64]uint32 `protobuf:"bytes,20,rep,name=attempts,proto3" json:"attempts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Every tunnel that an agent has taken for the coflow by the time it learns of the seal.
+	// The coflow's connections. Every seal takes them in, if the coflow was registered with entrances.
 	Tunnels bool `protobuf:"varint,4,opt,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// If set, the answer is held as Wait's is, with this timeout. That spares a short shuffle a call.
 	// If the wait cannot go on, as when the leader changes, the answer is the seal's own: go on with Wait.
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
-	// With tunnels, the name of every host on which an entrance may have been opened. Only these must then confirm that
-	// their tunnels are over. If there are none, every host of the cluster must, and one that is down holds the coflow up.
+	// It has no effect: no seal asks any host.
 	Hosts []string `protobuf:"bytes,6,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// With tunnels, says that the job copes with connections that broke. A known loss then leaves the coflow unverified,
-	// where it would otherwise fail.
+	// With tunnels, says that the job has made up for any connection that broke. A known break otherwise fails the coflow.
 	AcceptBroken bool `protobuf:"varint,7,opt,name=accept_broken,json=acceptBroken,proto3" json:"accept_broken,omitempty"`
-	// With tunnels, passes on the receivers' word that they have all their bytes. It stands in for the evidence that
-	// agents lack, so the coflow completes where it would otherwise be unverified. It excuses no known loss by itself.
+	// Passes on the receivers' word that they have all their bytes. Only this completes connections, and it excuses no known break.
+	// In a seal of streams alone it stands in for their acknowledgements. A repeated seal may add it.
 	Received bool `protobuf:"varint,8,opt,name=received,proto3" json:"received,omitempty"`
-	// As in this caller's registration. If it is set, received speaks only for this caller's own connections.
+	// As in this caller's registration. Each caller must say received. With 0, the seal speaks for those who registered with 0,
+	// or for the only caller.
 	Caller uint64 `protobuf:"varint,9,opt,name=caller,proto3" json:"caller,omitempty"`
 	// It has no effect.
 	//
@@ -1124,7 +915,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +927,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +940,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetId() uint64 {
@@ -1239,7 +1030,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1042,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1055,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealResponse) GetCoflow() *Coflow {
@@ -1284,7 +1075,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1087,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1100,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -1335,7 +1126,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1138,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1151,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelResponse) GetCoflow() *Coflow {
@@ -1387,7 +1178,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1190,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1203,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1453,7 +1244,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1256,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1269,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -1508,7 +1299,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1311,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1324,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -1583,7 +1374,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1386,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1399,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -1644,7 +1435,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1447,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1460,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -1717,7 +1508,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1520,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1533,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1762,7 +1553,7 @@ type GetStandingTicketRequest struct {
 
 func (x *GetStandingTicketRequest) Reset() {
 	*x = GetStandingTicketRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1565,7 @@ func (x *GetStandingTicketRequest) String() string {
 func (*GetStandingTicketRequest) ProtoMessage() {}
 
 func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1578,7 @@ func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStandingTicketRequest) GetTenant() string {
@@ -1806,7 +1597,7 @@ type GetStandingTicketResponse struct {
 
 func (x *GetStandingTicketResponse) Reset() {
 	*x = GetStandingTicketResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1609,7 @@ func (x *GetStandingTicketResponse) String() string {
 func (*GetStandingTicketResponse) ProtoMessage() {}
 
 func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1622,7 @@ func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStandingTicketResponse) GetTicket() string {
@@ -1864,7 +1655,7 @@ type LeaseQuotaRequest struct {
 
 func (x *LeaseQuotaRequest) Reset() {
 	*x = LeaseQuotaRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1667,7 @@ func (x *LeaseQuotaRequest) String() string {
 func (*LeaseQuotaRequest) ProtoMessage() {}
 
 func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1680,7 @@ func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseQuotaRequest) GetPass() string {
@@ -1960,7 +1751,7 @@ type LeaseQuotaResponse struct {
 
 func (x *LeaseQuotaResponse) Reset() {
 	*x = LeaseQuotaResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +1763,7 @@ func (x *LeaseQuotaResponse) String() string {
 func (*LeaseQuotaResponse) ProtoMessage() {}
 
 func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +1776,7 @@ func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseQuotaResponse) GetQuota() *Quota {
@@ -2022,7 +1813,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +1825,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +1838,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quota) GetFirstId() uint64 {
@@ -2113,16 +1904,14 @@ type QuotaNews struct {
 	// The reading of the clock that orders coflows by age.
 	Clock uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// How many starts and removals of agents the log has recorded.
-	Turnover uint32 `protobuf:"varint,3,opt,name=turnover,proto3" json:"turnover,omitempty"`
-	// How many hosts have left the cluster.
-	HostsGone     uint32 `protobuf:"varint,4,opt,name=hosts_gone,json=hostsGone,proto3" json:"hosts_gone,omitempty"`
+	Turnover      uint32 `protobuf:"varint,3,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaNews) Reset() {
 	*x = QuotaNews{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +1923,7 @@ func (x *QuotaNews) String() string {
 func (*QuotaNews) ProtoMessage() {}
 
 func (x *QuotaNews) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +1936,7 @@ func (x *QuotaNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
 func (*QuotaNews) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QuotaNews) GetRecalled() bool {
@@ -2171,13 +1960,6 @@ func (x *QuotaNews) GetTurnover() uint32 {
 	return 0
 }
 
-func (x *QuotaNews) GetHostsGone() uint32 {
-	if x != nil {
-		return x.HostsGone
-	}
-	return 0
-}
-
 // A Leadership is one member's view of who leads.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2194,7 +1976,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +1988,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2001,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -2261,7 +2043,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2055,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2068,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -2307,7 +2089,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2101,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2114,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -2384,7 +2166,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xa4\x04\n" +
+	"retryAfter\"\xf0\x03\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2399,17 +2181,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\tentrances\x18\t \x03(\tR\tentrances\x12!\n" +
 	"\fany_entrance\x18\x15 \x01(\bR\vanyEntrance\x12\x16\n" +
 	"\x06caller\x18\n" +
-	" \x01(\x04R\x06caller\x12\"\n" +
-	"\rask_of_starts\x18\v \x01(\bR\vaskOfStarts\x12\x1a\n" +
-	"\bturnover\x18\f \x01(\rR\bturnover\x12\x1b\n" +
+	" \x01(\x04R\x06caller\x12\x1b\n" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\tR\x03job\x12:\n" +
-	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulService\"C\n" +
-	"\fMissedStarts\x123\n" +
-	"\x06starts\x18\x01 \x03(\v2\x1b.shufflefair.v1.MissedStartR\x06starts\"\\\n" +
-	"\vMissedStart\x12\x1a\n" +
-	"\bturnover\x18\x01 \x01(\rR\bturnover\x121\n" +
-	"\x06uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"\xda\x02\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xda\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
@@ -2422,11 +2197,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
-	"\x10HandOverResponse\"Q\n" +
-	"\x12AddEntranceRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\x12#\n" +
-	"\runless_sealed\x18\x02 \x01(\bR\funlessSealed\"\x15\n" +
-	"\x13AddEntranceResponse\"'\n" +
+	"\x10HandOverResponse\"'\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2512,13 +2283,11 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04life\x18\a \x01(\x04R\x04life\x12\x1f\n" +
 	"\vtenant_name\x18\b \x01(\tR\n" +
-	"tenantName\"x\n" +
+	"tenantName\"_\n" +
 	"\tQuotaNews\x12\x1a\n" +
 	"\brecalled\x18\x01 \x01(\bR\brecalled\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1a\n" +
-	"\bturnover\x18\x03 \x01(\rR\bturnover\x12\x1d\n" +
-	"\n" +
-	"hosts_gone\x18\x04 \x01(\rR\thostsGone\"j\n" +
+	"\bturnover\x18\x03 \x01(\rR\bturnoverJ\x04\b\x04\x10\x05\"j\n" +
 	"\n" +
 	"Leadership\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -2539,7 +2308,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
-	"\x10STATE_UNVERIFIED\x10\x062\xee\x06\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\x96\x06\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
@@ -2551,7 +2320,6 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
 	"LeaseQuota\x12!.shufflefair.v1.LeaseQuotaRequest\x1a\".shufflefair.v1.LeaseQuotaResponse\x12M\n" +
 	"\bHandOver\x12\x1f.shufflefair.v1.HandOverRequest\x1a .shufflefair.v1.HandOverResponse\x12V\n" +
-	"\vAddEntrance\x12\".shufflefair.v1.AddEntranceRequest\x1a#.shufflefair.v1.AddEntranceResponse\x12V\n" +
 	"\vWatchLeader\x12\".shufflefair.v1.WatchLeaderRequest\x1a#.shufflefair.v1.WatchLeaderResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
@@ -2567,103 +2335,95 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
 	(*Refusal)(nil),                   // 2: shufflefair.v1.Refusal
 	(*RegisterRequest)(nil),           // 3: shufflefair.v1.RegisterRequest
-	(*MissedStarts)(nil),              // 4: shufflefair.v1.MissedStarts
-	(*MissedStart)(nil),               // 5: shufflefair.v1.MissedStart
-	(*HandOverRequest)(nil),           // 6: shufflefair.v1.HandOverRequest
-	(*SpentQuotas)(nil),               // 7: shufflefair.v1.SpentQuotas
-	(*HandOverResponse)(nil),          // 8: shufflefair.v1.HandOverResponse
-	(*AddEntranceRequest)(nil),        // 9: shufflefair.v1.AddEntranceRequest
-	(*AddEntranceResponse)(nil),       // 10: shufflefair.v1.AddEntranceResponse
-	(*Stale)(nil),                     // 11: shufflefair.v1.Stale
-	(*RegisterResponse)(nil),          // 12: shufflefair.v1.RegisterResponse
-	(*FlowRange)(nil),                 // 13: shufflefair.v1.FlowRange
-	(*SealRequest)(nil),               // 14: shufflefair.v1.SealRequest
-	(*SealResponse)(nil),              // 15: shufflefair.v1.SealResponse
-	(*CancelRequest)(nil),             // 16: shufflefair.v1.CancelRequest
-	(*CancelResponse)(nil),            // 17: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),                // 18: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),               // 19: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),               // 20: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),              // 21: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),               // 22: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),              // 23: shufflefair.v1.WaitResponse
-	(*GetStandingTicketRequest)(nil),  // 24: shufflefair.v1.GetStandingTicketRequest
-	(*GetStandingTicketResponse)(nil), // 25: shufflefair.v1.GetStandingTicketResponse
-	(*LeaseQuotaRequest)(nil),         // 26: shufflefair.v1.LeaseQuotaRequest
-	(*LeaseQuotaResponse)(nil),        // 27: shufflefair.v1.LeaseQuotaResponse
-	(*Quota)(nil),                     // 28: shufflefair.v1.Quota
-	(*QuotaNews)(nil),                 // 29: shufflefair.v1.QuotaNews
-	(*Leadership)(nil),                // 30: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 31: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 32: shufflefair.v1.WatchLeaderResponse
-	nil,                               // 33: shufflefair.v1.SealRequest.AttemptsEntry
-	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
+	(*HandOverRequest)(nil),           // 4: shufflefair.v1.HandOverRequest
+	(*SpentQuotas)(nil),               // 5: shufflefair.v1.SpentQuotas
+	(*HandOverResponse)(nil),          // 6: shufflefair.v1.HandOverResponse
+	(*Stale)(nil),                     // 7: shufflefair.v1.Stale
+	(*RegisterResponse)(nil),          // 8: shufflefair.v1.RegisterResponse
+	(*FlowRange)(nil),                 // 9: shufflefair.v1.FlowRange
+	(*SealRequest)(nil),               // 10: shufflefair.v1.SealRequest
+	(*SealResponse)(nil),              // 11: shufflefair.v1.SealResponse
+	(*CancelRequest)(nil),             // 12: shufflefair.v1.CancelRequest
+	(*CancelResponse)(nil),            // 13: shufflefair.v1.CancelResponse
+	(*GetRequest)(nil),                // 14: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 15: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 16: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 17: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 18: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 19: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 20: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 21: shufflefair.v1.GetStandingTicketResponse
+	(*LeaseQuotaRequest)(nil),         // 22: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 23: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 24: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 25: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 26: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 27: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 28: shufflefair.v1.WatchLeaderResponse
+	nil,                               // 29: shufflefair.v1.SealRequest.AttemptsEntry
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	34, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	34, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	34, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	35, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	35, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
-	5,  // 6: shufflefair.v1.MissedStarts.starts:type_name -> shufflefair.v1.MissedStart
-	35, // 7: shufflefair.v1.MissedStart.uptime:type_name -> google.protobuf.Duration
-	3,  // 8: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
-	14, // 9: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
-	7,  // 10: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
-	16, // 11: shufflefair.v1.HandOverRequest.cancel:type_name -> shufflefair.v1.CancelRequest
-	1,  // 12: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	29, // 13: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
-	13, // 14: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	33, // 15: shufflefair.v1.SealRequest.attempts:type_name -> shufflefair.v1.SealRequest.AttemptsEntry
-	35, // 16: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 17: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 18: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 19: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 20: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 21: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	35, // 22: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 23: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	35, // 24: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	28, // 25: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	29, // 26: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	35, // 27: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	30, // 28: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	30, // 29: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 30: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	14, // 31: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	16, // 32: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	18, // 33: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	20, // 34: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	22, // 35: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	24, // 36: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	26, // 37: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	6,  // 38: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	9,  // 39: shufflefair.v1.CoflowService.AddEntrance:input_type -> shufflefair.v1.AddEntranceRequest
-	31, // 40: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	12, // 41: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	15, // 42: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	17, // 43: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	19, // 44: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	21, // 45: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	23, // 46: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	25, // 47: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	27, // 48: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	8,  // 49: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	10, // 50: shufflefair.v1.CoflowService.AddEntrance:output_type -> shufflefair.v1.AddEntranceResponse
-	32, // 51: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	41, // [41:52] is the sub-list for method output_type
-	30, // [30:41] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	30, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	30, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	31, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	31, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	3,  // 6: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
+	10, // 7: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
+	5,  // 8: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
+	12, // 9: shufflefair.v1.HandOverRequest.cancel:type_name -> shufflefair.v1.CancelRequest
+	1,  // 10: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
+	25, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	9,  // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
+	29, // 13: shufflefair.v1.SealRequest.attempts:type_name -> shufflefair.v1.SealRequest.AttemptsEntry
+	31, // 14: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 15: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 16: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 17: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 18: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 19: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	31, // 20: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 21: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	31, // 22: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	24, // 23: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	25, // 24: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	31, // 25: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	26, // 26: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	26, // 27: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 28: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	10, // 29: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	12, // 30: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	14, // 31: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	16, // 32: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	18, // 33: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	20, // 34: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	22, // 35: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	4,  // 36: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	27, // 37: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	8,  // 38: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	11, // 39: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	13, // 40: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	15, // 41: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	17, // 42: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	19, // 43: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	21, // 44: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	23, // 45: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	6,  // 46: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	28, // 47: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	38, // [38:48] is the sub-list for method output_type
+	28, // [28:38] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -2677,7 +2437,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -226,7 +226,6 @@ type Ticket struct {
 	Life          uint64                 `protobuf:"varint,6,opt,name=life" json:"life,omitempty"`
 	Token         uint64                 `protobuf:"varint,7,opt,name=token" json:"token,omitempty"`
 	Turnover      uint32                 `protobuf:"varint,8,opt,name=turnover" json:"turnover,omitempty"`
-	HostsGone     uint32                 `protobuf:"varint,9,opt,name=hosts_gone,json=hostsGone" json:"hosts_gone,omitempty"`
 	Arrival       uint64                 `protobuf:"varint,10,opt,name=arrival" json:"arrival,omitempty"`
 	Quota         uint64                 `protobuf:"varint,11,opt,name=quota" json:"quota,omitempty"`
 	Home          uint32                 `protobuf:"varint,12,opt,name=home" json:"home,omitempty"`
@@ -319,13 +318,6 @@ func (x *Ticket) GetToken() uint64 {
 func (x *Ticket) GetTurnover() uint32 {
 	if x != nil {
 		return x.Turnover
-	}
-	return 0
-}
-
-func (x *Ticket) GetHostsGone() uint32 {
-	if x != nil {
-		return x.HostsGone
 	}
 	return 0
 }
@@ -520,7 +512,7 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\fR\breceived\x12\x12\n" +
 	"\x04sent\x18\x03 \x01(\fR\x04sent\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\x84\x03\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\xeb\x02\n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x16\n" +
@@ -529,16 +521,15 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\tinherited\x18\x05 \x01(\x03R\tinherited\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x1a\n" +
-	"\bturnover\x18\b \x01(\rR\bturnover\x12\x1d\n" +
-	"\n" +
-	"hosts_gone\x18\t \x01(\rR\thostsGone\x12\x18\n" +
+	"\bturnover\x18\b \x01(\rR\bturnover\x12\x18\n" +
 	"\aarrival\x18\n" +
 	" \x01(\x04R\aarrival\x12\x14\n" +
 	"\x05quota\x18\v \x01(\x04R\x05quota\x12\x12\n" +
 	"\x04home\x18\f \x01(\rR\x04home\x12!\n" +
 	"\fany_entrance\x18\r \x01(\bR\vanyEntrance\x12\x1c\n" +
 	"\tentrances\x18\x0e \x01(\fR\tentrances\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epochBLZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x05epoch\x18\x0f \x01(\x04R\x05epochJ\x04\b\t\x10\n" +
+	"BLZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_shufflefair_store_v1_acks_proto_rawDescOnce sync.Once

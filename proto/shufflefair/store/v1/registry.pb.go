@@ -3735,12 +3735,11 @@ func (x *Archive) GetPacked() []byte {
 	return nil
 }
 
-// A Departure is a host that was removed while coflows were unfinished. Those arrived before `before`.
+// A Departure is a host that was removed while coflows were unfinished.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          uint32                 `protobuf:"varint,1,opt,name=host" json:"host,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
-	Before        uint64                 `protobuf:"varint,3,opt,name=before" json:"before,omitempty"`
 	Number        uint64                 `protobuf:"varint,5,opt,name=number" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3788,13 +3787,6 @@ func (x *Departure) GetName() string {
 		return x.Name
 	}
 	return ""
-}
-
-func (x *Departure) GetBefore() uint64 {
-	if x != nil {
-		return x.Before
-	}
-	return 0
 }
 
 func (x *Departure) GetNumber() uint64 {
@@ -4576,12 +4568,11 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absentJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
 	"\aArchive\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\fR\x06packed\"i\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\"W\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x04\x10\x05\"\x92\x05\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x92\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
