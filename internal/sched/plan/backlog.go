@@ -17,7 +17,7 @@ const (
 
 // keptBundles and keptRoom bound the spare bundles, and the rows that they have room for together. Both grow with the
 // cluster, so that a pause of the planner makes no garbage.
-const keptBundles, keptRoom = 512, 4 * rowsPerTurn
+const keptBundles, keptRoom = 512, 7 * rowsPerTurn / 2
 
 // A Backlog holds the reports that wait for a planner. The zero value is empty. It is not safe for concurrent use.
 type Backlog struct {
