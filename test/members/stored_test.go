@@ -5,6 +5,7 @@ package members
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,13 +21,18 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
-const release020, protocol12 = "e726fda", "70aa5d5f"
+const release020, protocol12, protocol13 = "e726fda", "70aa5d5f", "9e688bcb"
 
-var storingReleases = []string{"8d5730e", "089a240", release020, protocol12}
+var (
+	releasesWithDisks = []string{release020, protocol12, protocol13}
+	storingReleases   = append([]string{"8d5730e", "089a240"}, releasesWithDisks...)
+)
+
+// isTwofold reports whether a release has left usage, more kinds of coflows, and each kind in its snapshot and in its log.
+func isTwofold(release string) bool { return release == protocol12 || release == protocol13 }
 
 func stored(release, file string) string { return filepath.Join("testdata", "stored", release, file) }
 
@@ -40,20 +46,11 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 			s.start("c0")
 			s.expectAllThatWasShownBy(release)
 			s.start("h0", "h1", "h2")
-			s.finishStoredCoflows("unverified", "restored") // Their agents have restarted since (D121).
+			s.expectStoredCounts(release, 0)
+			s.finishStoredCoflows(release)
 			s.expectLaterBytesInUsage(release)
 		})
 	}
-}
-
-func TestARestoredCoflowOfStreamsCompletesUnderNewAgents(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D230", Symptom: "stream-open is .State:unverified", Parallel: true}) {
-		return
-	}
-	s := newSuccessorOf(t, protocol12)
-	s.restoreOnItsDay(s.read(stored(protocol12, "backup")))
-	s.start("c0", "h0", "h1", "h2")
-	s.finishStoredCoflows("complete", "")
 }
 
 // restoreOnItsDay restores by a clock that shows when the backups were written, since a restore forgets the coflows that
@@ -70,7 +67,7 @@ func (s *site) restoreOnItsDay(backup []byte) {
 
 func TestAReleasesDisksOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{release020, protocol12} {
+	for _, release := range releasesWithDisks {
 		t.Run(release, func(t *testing.T) { openDisksOf(t, release) })
 	}
 }
@@ -89,10 +86,8 @@ func openDisksOf(t *testing.T, release string) {
 	if end := s.awaitEnd("stream-unreported"); end.State != "complete" {
 		t.Errorf("the coflow whose acknowledgement only the agents had saved is %+v", end)
 	}
-	if !eventually(30*time.Second, func() bool { return s.awaitEnd("stream-unreported").ServiceBytes == 100_000 }) {
-		t.Errorf("the count that only the agents had saved is lost: %+v", s.awaitEnd("stream-unreported"))
-	}
-	s.finishStoredCoflows("complete", "")
+	s.expectStoredCounts(release, 100_000)
+	s.finishStoredCoflows(release)
 	s.expectLaterBytesInUsage(release)
 	for _, host := range []string{"h0", "h1"} {
 		if log := s.log(host); strings.Contains(log, "ignoring") {
@@ -104,7 +99,7 @@ func openDisksOf(t *testing.T, release string) {
 // The certificates expire, so they are read by a clock that shows when they were written.
 func TestAReleasesConfigurationAndCredentialsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{release020, protocol12} {
+	for _, release := range releasesWithDisks {
 		t.Run(release, func(t *testing.T) { openLayoutOf(t, release) })
 	}
 }
@@ -148,23 +143,64 @@ func newSuccessorOf(t *testing.T, release string) *site {
 	return s
 }
 
+// expectAllThatWasShownBy needs no host. Counts may then be withheld, so expectStoredCounts follows.
 func (s *site) expectAllThatWasShownBy(release string) {
 	s.Helper()
 	var shown map[string]any
 	s.must(json.Unmarshal(s.read(stored(release, "shown.json")), &shown))
 	s.awaitHealth(1)
-	wanted := compat.Newest // No node can roll back to the older releases.
-	if release == protocol12 {
-		if now, then := s.run("usage", "--from", "2027-01-01", "--csv"), string(s.read(stored(release, "usage.csv"))); strings.TrimSpace(now) != strings.TrimSpace(then) {
-			s.Errorf("the usage is\n%s\nand was\n%s", now, then)
-		}
-	}
-	shown["status"] = map[string]any{"protocol": float64(wanted)}
+	shown["status"] = map[string]any{"protocol": float64(compat.Newest)}
 	for command, then := range shown {
 		var now any
 		s.must(json.Unmarshal([]byte(s.run(strings.Fields(command+" --json")...)), &now))
 		s.expectToInclude(command, now, then)
 	}
+}
+
+func (s *site) storedCoflows(release string) []ending {
+	var shown struct{ List struct{ Coflows []ending } }
+	s.must(json.Unmarshal(s.read(stored(release, "shown.json")), &shown))
+	return shown.List.Coflows
+}
+
+// expectStoredCounts demands each count and the usage as they were, but for the bytes of stream-unreported, which only
+// the agents' disks have.
+func (s *site) expectStoredCounts(release string, unreported int) {
+	for _, then := range s.storedCoflows(release) {
+		if then.Name == "stream-unreported" {
+			then.ServiceBytes = unreported
+		}
+		var now ending
+		if !eventually(30*time.Second, func() bool { now = s.show(then.Tenant, then.Name); return now.ServiceBytes == then.ServiceBytes }) {
+			s.Fatalf("%s has %d bytes, and had %d", then.Name, now.ServiceBytes, then.ServiceBytes)
+		}
+	}
+	if !isTwofold(release) {
+		return
+	}
+	then := string(s.read(stored(release, "usage.csv")))
+	want := bytesByApplication(then)
+	want["ads,"] += unreported
+	var now string
+	if !eventually(30*time.Second, func() bool {
+		now = s.run("usage", "--from", "2027-01-01", "--csv")
+		return !strings.Contains(now, "withheld") && maps.Equal(bytesByApplication(now), want) && (unreported > 0 || strings.TrimSpace(now) == strings.TrimSpace(then))
+	}) {
+		s.Errorf("the usage is\n%s\nand should be %d bytes more than\n%s", now, unreported, then)
+	}
+}
+
+// bytesByApplication adds up the days of a table of usage. Its keys are a tenant, a comma and an application.
+func bytesByApplication(table string) map[string]int {
+	sums := map[string]int{}
+	for line := range strings.Lines(table) {
+		if cells := strings.Split(strings.TrimSpace(line), ","); len(cells) == 4 {
+			if n, err := strconv.Atoi(cells[3]); err == nil {
+				sums[cells[1]+","+cells[2]] += n
+			}
+		}
+	}
+	return sums
 }
 
 // expectToInclude compares JSON values. Objects may have gained fields.
@@ -174,6 +210,9 @@ func (s *site) expectToInclude(path string, now, then any) {
 	case map[string]any:
 		fields, _ := now.(map[string]any)
 		for key, value := range then {
+			if key == "service_bytes" && fields[key] == float64(coflow.Withheld) && fields["service_in_doubt"] != nil {
+				continue
+			}
 			s.expectToInclude(path+"."+key, fields[key], value)
 		}
 	case []any:
@@ -191,37 +230,72 @@ func (s *site) expectToInclude(path string, now, then any) {
 	}
 }
 
-// finishStoredCoflows shows that seals and acknowledgements have come over, and that connections which died with the old
-// agents do not count as delivered.
-func (s *site) finishStoredCoflows(streamsEnd, reason string) {
-	s.run("seal", "stream-open", "--tenant", "ads", "--flows", "1")
-	s.sendAsAds("stream-half", "1")
-	s.sendAsAds("stream-sealed", "0")
-	for _, name := range []string{"stream-open", "stream-half", "stream-sealed"} {
-		if end := s.awaitEnd(name); end.State != streamsEnd || !strings.Contains(end.Reason, reason) {
-			s.Errorf("%s is %+v", name, end)
-		}
-	}
-	s.run("seal", "tunnel-open", "--tenant", "ads", "--tunnels", "--hosts", "h0")
+// finishStoredCoflows shows that seals and acknowledgements have come over, that no connection counts as delivered
+// without its job's word, and that no ending has changed meanwhile.
+func (s *site) finishStoredCoflows(release string) {
+	s.finishStoredStreams("stream-")
+	s.run("seal", "tunnel-open", "--tenant", "ads", "--tunnels")
 	for _, name := range []string{"tunnel-open", "tunnel-sealed"} {
 		if end := s.awaitEnd(name); end.State != "failed" && end.State != "unverified" {
 			s.Errorf("%s lost its connection, and is %+v", name, end)
 		}
 	}
-	s.awaitEnd("tunnel-unanswered")
+	s.expectEnd("unverified", "tunnel-unanswered")
+	if isTwofold(release) {
+		s.finishStoredStreams("early-stream-")
+		for _, prefix := range []string{"", "early-"} {
+			s.run("seal", prefix+"stream-retried", "--tenant", "ads", "--flows", "1")
+			s.expectEnd("complete", prefix+"stream-retried")
+			s.finishStoredConnections(prefix + "tunnel-")
+		}
+		s.expectEnd("complete", "tunnel-held")
+	}
+	for _, then := range s.storedCoflows(release) {
+		if now := s.show(then.Tenant, then.Name); then.EndedAt != "" && now != then {
+			s.Errorf("%+v has become %+v", then, now)
+		}
+	}
+}
+
+func (s *site) finishStoredStreams(prefix string) {
+	s.run("seal", prefix+"open", "--tenant", "ads", "--flows", "1")
+	s.sendAsAds(prefix+"half", "1")
+	s.sendAsAds(prefix+"sealed", "0")
+	s.expectEnd("complete", prefix+"open", prefix+"half", prefix+"sealed")
+}
+
+// finishStoredConnections ends the coflows whose connections were all read before the upgrade.
+func (s *site) finishStoredConnections(prefix string) {
+	s.run("seal", prefix+"listed", "--tenant", "ads", "--tunnels")
+	s.expectEnd("unverified", prefix+"listed", prefix+"fenced", prefix+"unanswered")
+	for _, name := range []string{prefix + "added", prefix + "anywhere"} {
+		s.run("seal", name, "--tenant", "ads", "--tunnels", "--received")
+		s.expectEnd("complete", name)
+	}
+	if now := s.show("ads", prefix+"shared"); now.State == "complete" {
+		s.Errorf("%s is complete, although one of its callers has not given its word", now.Name)
+	}
+}
+
+func (s *site) expectEnd(state string, coflows ...string) {
+	s.Helper()
+	for _, name := range coflows {
+		if end := s.awaitEnd(name); end.State != state {
+			s.Errorf("%s should be %s, and is %+v", name, state, end)
+		}
+	}
 }
 
 // expectLaterBytesInUsage demands the file that finishStoredCoflows has sent in stream-sealed (O4).
 func (s *site) expectLaterBytesInUsage(release string) {
 	total := func(table string) (sum int) {
-		for line := range strings.Lines(table) {
-			bytes, _ := strconv.Atoi(strings.TrimSpace(line[strings.LastIndexByte(line, ',')+1:]))
+		for _, bytes := range bytesByApplication(table) {
 			sum += bytes
 		}
 		return sum
 	}
 	want := len(s.read(s.config("h0")))
-	if release == protocol12 {
+	if isTwofold(release) {
 		want += total(string(s.read(stored(release, "usage.csv"))))
 	}
 	var table string
@@ -246,14 +320,21 @@ func (s *site) sendAsAds(coflow, flow string) {
 }
 
 type ending struct {
-	State, Reason string
-	ServiceBytes  int `json:"service_bytes"`
+	Tenant, Name, State, Reason string
+	ServiceBytes                int    `json:"service_bytes"`
+	EndedAt                     string `json:"ended_at"`
+}
+
+func (s *site) show(tenant, coflow string) (now ending) {
+	s.Helper()
+	s.must(json.Unmarshal([]byte(s.run("show", coflow, "--tenant", tenant, "--json")), &now))
+	return now
 }
 
 func (s *site) awaitEnd(coflow string) (end ending) {
 	s.Helper()
 	if !eventually(30*time.Second, func() bool {
-		s.must(json.Unmarshal([]byte(s.run("show", coflow, "--tenant", "ads", "--json")), &end))
+		end = s.show("ads", coflow)
 		return end.State != "active"
 	}) {
 		s.Fatalf("%s has not ended", coflow)

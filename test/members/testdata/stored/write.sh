@@ -1,7 +1,8 @@
 #!/bin/bash
 # usage: write.sh BINARY DIRECTORY
 # Has a release's own binary bring coflows into every state, and keeps what it stored and what it showed of that.
-# A release before 0.2.0 leaves only a backup. stored_test.go opens the results.
+# It does so twice: the coordinator's snapshot has the coflows named early-*, and its log has the others.
+# stored_test.go opens the results. Those of releases before protocol 12 came from a shorter form of this script.
 set -eu
 sf=$(realpath "$1")
 mkdir "$2"
@@ -11,16 +12,21 @@ trap 'kill -KILL $(jobs -p) 2>/dev/null; rm -rf "$PWD"' EXIT
 export SHUFFLEFAIR_CONFIG=c/hosts/h0/shufflefair.toml SHUFFLEFAIR_TOKEN_FILE=c/tenants/ads.token
 admin() { "$sf" "$@" --token-file c/admin.token; }
 await() { for _ in $(seq 300); do "$@" >/dev/null 2>&1 && return; sleep 0.1; done; echo "never: $*" >&2; exit 1; }
-is() { "$sf" list --state "$2" | grep -q " $1 "; }
+is() { admin list --state "$2" | grep -q " $1 "; }
 register() { "$sf" register "$@" >"$1.ticket"; }
-copy() { # COFLOW
-	"$sf" recv /dev/null -q --ticket-file "$1.ticket" --agent c/hosts/h1/agent.sock &
-	head -c 100000 /dev/zero | "$sf" send -q --to h1 --ticket-file "$1.ticket" --agent c/hosts/h0/agent.sock
+post() { curl -sSf -H "Authorization: Bearer $(cat "$1")" -H 'Content-Type: application/json' --cacert c/ca.pem "$2" -d "$3"; }
+agent() { post c/tenants/ads.token "$(cat "c/hosts/$1/agent.sock.tunnel-api")/v1/$2" "$3"; } # HOST CALL BODY
+api() { post "$1" "https://127.255.255.1:17400/shufflefair.v1.$2" "$3"; }                     # TOKEN CALL BODY
+field() { python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
+copy() { # COFLOW [FLAG]
+	"$sf" recv /dev/null -q --ticket-file "$1.ticket" --agent c/hosts/h1/agent.sock "${@:2}" &
+	head -c 100000 /dev/zero | "$sf" send -q --to h1 --ticket-file "$1.ticket" --agent c/hosts/h0/agent.sock "${@:2}"
 	wait $!
 }
 tunnel() { # COFLOW ENDING [FLAG]: the server reads all and closes, resets, or holds the connection
 	port=$((${port:-18000} + 1))
-	"$sf" forward h1:17999 --name "$1" --listen $port "${@:3}" &
+	[ -e "$1.ticket" ] && which=--ticket-file=$1.ticket || which=--name=$1
+	"$sf" forward h1:17999 "$which" --listen $port "${@:3}" &
 	forward=$!
 	python3 peer.py "$2" $port >"$1.done" &
 	await test -s "$1.done"
@@ -53,32 +59,74 @@ for host in h0 h1 h2; do
 	agents+=($!)
 	await test -S c/hosts/$host/agent.sock
 done
-admin settings --slice 0.2 --retain-for 24h --idle-for 24h --queue-for 24h >/dev/null
 admin tenant set search --weight 3 --max-active 1
 admin host set h2 --capacity 80Mbps
+admin settings --slice 0.2 --retain-for 24h --idle-for 24h --queue-for 1s >/dev/null
+for name in admitted expired; do register "stream-$name" --no-wait --token-file c/tenants/search.token; done
+await is stream-expired failed
+admin settings --queue-for 24h >/dev/null
 sleep 3
-
-for name in complete open half sealed cancelled unreported; do register "stream-$name" --hosts h0,h1; done
-register stream-failed --idle-timeout 1s
-for name in complete open half cancelled; do copy "stream-$name"; done
-for name in complete sealed unreported; do "$sf" seal "stream-$name" --flows 1; done
-"$sf" seal stream-half --flows 2
-"$sf" cancel stream-cancelled
-for name in admitted queued; do register "stream-$name" --no-wait --token-file c/tenants/search.token; done
-
-tunnel tunnel-complete close && kill $forward && await is tunnel-complete complete
-tunnel tunnel-cancelled hold && "$sf" cancel tunnel-cancelled
-tunnel tunnel-open hold
-tunnel tunnel-sealed hold && kill $forward
 kill -KILL "${agents[2]}"
-register tunnel-unanswered && "$sf" seal tunnel-unanswered --tunnels
-if "$sf" forward --help | grep -q accept-broken; then
-	"$sf" list --state unverified >/dev/null 2>&1 && accepted=unverified || accepted=complete
-	tunnel tunnel-failed reset && kill $forward && await is tunnel-failed failed
-	tunnel tunnel-accepted reset --accept-broken && kill $forward && await is tunnel-accepted "$accepted"
-fi
-await is stream-failed failed
-sleep 3 # for a checkpoint of the counts
+
+streams() { # PREFIX
+	for name in complete open half sealed cancelled retried; do register "$1-$name" --hosts h0,h1; done
+	register "$1-failed" --idle-timeout 1s
+	register "$1-queued" --no-wait --token-file c/tenants/search.token
+	for name in complete open half cancelled retried; do copy "$1-$name"; done
+	copy "$1-retried" --attempt 1
+	for name in complete sealed; do "$sf" seal "$1-$name" --flows 1; done
+	"$sf" seal "$1-half" --flows 2
+	"$sf" cancel "$1-cancelled"
+	await is "$1-failed" failed
+}
+tunnels() { # PREFIX
+	tunnel "$1-complete" close --job nightly && kill $forward && await is "$1-complete" complete
+	tunnel "$1-cancelled" hold && "$sf" cancel "$1-cancelled"
+	tunnel "$1-open" hold
+	tunnel "$1-sealed" hold && kill $forward
+	tunnel "$1-failed" reset && kill $forward && await is "$1-failed" failed
+	tunnel "$1-accepted" reset --accept-broken && kill $forward && await is "$1-accepted" unverified
+	register "$1-held" --entrances h0 && tunnel "$1-held" hold && "$sf" seal "$1-held" --tunnels --hosts h0 --received
+	register "$1-unanswered" --entrances h0 && "$sf" seal "$1-unanswered" --tunnels
+
+	# The connections of these are read to their ends. A seal that names h2 waits for it, with the other hosts fenced.
+	for name in listed fenced vouched; do register "$1-$name" --entrances h0 && tunnel "$1-$name" close; done
+	"$sf" seal "$1-fenced" --tunnels --hosts h0,h2
+	"$sf" seal "$1-vouched" --tunnels --hosts h0,h2 --received
+	register "$1-added" --entrances h1 && tunnel "$1-added" close
+	agent h0 'register?entrances=any' "{\"name\": \"$1-anywhere\", \"provisional\": true}" | field ticket >"$1-anywhere.ticket"
+	tunnel "$1-anywhere" close
+
+	# Of two callers, only the first has given its word.
+	id=$(agent h0 register "{\"name\": \"$1-shared\", \"caller\": 1}" | field id)
+	register "$1-shared" --entrances h0,h2 && tunnel "$1-shared" close
+	agent h0 seal "{\"id\": $id, \"caller\": 1, \"received\": true, \"hosts\": []}" >/dev/null
+}
+jobs=$(python3 -c 'import json; print(json.dumps({"tenant": "ads", "jobs": [{"job": "j" * 60, "bytes": [1, 2]}] * 1000}))')
+
+streams early-stream
+tunnels early-tunnel
+while [ "$(stat -c %s c/coordinators/c0/data/snapshots/latest)" -lt 1000 ]; do api c/admin.token AdminService/PutJobs "$jobs" >/dev/null; done
+
+kill -KILL $coordinator
+"$sf" coordinator --config c/coordinators/c0/shufflefair.toml 2>>c0.log &
+coordinator=$!
+kill -KILL "${agents[1]}"
+sleep 8 # for the log to call it absent
+"$sf" agent --config c/hosts/h1/shufflefair.toml 2>>h1.log &
+agents[1]=$!
+admin settings --queue-for 1s >/dev/null
+await is early-stream-queued failed
+admin settings --queue-for 24h >/dev/null
+await is early-tunnel-sealed failed
+agent h1 register '{"name": "stream-from-h1", "provisional": true}' >/dev/null # Its agent asks for a quota.
+streams stream
+tunnels tunnel
+register stream-unreported --hosts h0,h1 && "$sf" seal stream-unreported --flows 1
+api c/tenants/ads.token CoflowService/Register '{"name": "any", "generation": 2}' || true # It raises the generation, and says so by an error.
+api c/admin.token AdminService/PutJobs '{"tenant": "search", "jobs": [{"job": "index", "bytes": [1000]}]}' >/dev/null
+agent h0 hello '{}' | field standing_ticket >standing.ticket && tunnel standing close
+sleep 5 # for the counts and the usage to reach the log
 
 python3 - <(admin list --json) <(admin token list --json) <(admin host list --json) >"$out/shown.json" <<'END'
 import json, sys
@@ -87,10 +135,9 @@ setup = {key: status[key] for key in ("settings", "limits", "tenants")}
 setup["hosts"] = [{key: host[key] for key in ("id", "name", "address", "capacity_mbps")} for host in status["hosts"]]
 print(json.dumps({"list": coflows, "token list": tokens, "host list": setup}))
 END
-admin usage --from 2027-01-01 --csv >"$out/usage.csv" 2>/dev/null || rm "$out/usage.csv"
+admin usage --from 2027-01-01 --csv >"$out/usage.csv"
 admin backup "$out/backup"
 cp c/admin.token c/tenants/ads.token "$out"
-"$sf" upgrade --help >/dev/null 2>&1 || exit 0
 
 kill -KILL $coordinator
 copy stream-unreported # Only the agents' files know of this acknowledgement.
