@@ -96,6 +96,14 @@ func (s *stalls) of(f *flow) (machine, between spans) {
 	return union(slices.Concat(s.everywhere, s.hosts[f.src], s.hosts[f.dst])), union(slices.Clone(s.paths[path(f.src, f.dst)]))
 }
 
+func (s *stalls) ofAnyMachine() []span {
+	all := slices.Clone(s.everywhere)
+	for _, own := range s.hosts {
+		all = append(all, own...)
+	}
+	return all
+}
+
 // goneAt returns when a host's agent stopped for good, or coflow.Never.
 func (m *merge) goneAt(h coflow.Host) coflow.Time {
 	for _, f := range m.faults {

@@ -38,6 +38,7 @@ type merge struct {
 	everyStall stalls
 	staleness  report.Histogram
 	trouble    spans // when a time-out may not have been running
+	unheard    spans // when a leader may not have heard every host
 
 	changes     map[setting][]record.Change
 	otherPolicy []spans // by host, when it may have run a policy that the operator had switched to
@@ -72,8 +73,6 @@ type coflowRecord struct {
 	tenant int           // into merge.tenants, or -1 if no recorded client registered it
 	calls  []record.Call // of its registration
 	flows  []flow        // by ID, then attempt
-	// askedAt is when its name was first registered. That call may have taken effect, though it got no answer.
-	askedAt coflow.Time
 	// horizon is when the record of some application that had a part in it stops, or coflow.Never.
 	horizon coflow.Time
 }
@@ -103,6 +102,7 @@ func newMerge(run record.Run, digests []*digest, history *record.History) *merge
 	}
 	m.takeFaults(history)
 	m.takeChanges(history)
+	m.unheard = m.findUnheard(history.Calls)
 
 	byID := map[coflow.ID]*coflowRecord{}
 	find := func(id coflow.ID) *coflowRecord {
@@ -161,7 +161,6 @@ func (m *merge) takeCalls(calls []record.Call, find func(coflow.ID) *coflowRecor
 		slices.SortStableFunc(r.calls, func(a, b record.Call) int { return cmp.Compare(a.Start, b.Start) })
 		s := find(id)
 		s.tenant = slices.Index(m.tenants, r.tenant)
-		s.askedAt = r.calls[0].Start
 		s.calls = slices.DeleteFunc(slices.Clone(r.calls), func(c record.Call) bool { return c.Coflow != id })
 	}
 }

@@ -262,6 +262,12 @@ func TestServiceRollback(t *testing.T) {
 			j.get(sec, coflow.Complete, count)
 		}
 	}
+	vouched := func(exact bool) func(*scene) {
+		return func(s *scene) {
+			completed(99)(s)
+			s.history.Calls[1].Received, s.history.Calls[2].Exact = true, exact
+		}
+	}
 	// resent has a flow's 100 bytes go out a second time, after one of its agents was killed.
 	resent := func(count coflow.Bytes, killed coflow.Host) func(*scene) {
 		return func(s *scene) {
@@ -308,12 +314,14 @@ func TestServiceRollback(t *testing.T) {
 		})},
 		plant{"lost in a reboot, though the sender lives", "100000 had been delivered", rebooted(99_999, 3*sec)},
 		plant{"lost in a reboot, while the sender does not know whether the flow resumes", "100000 had been delivered", rebooted(99_999, 6*sec)},
-		plant{"both hosts lose their power", "", senderToo(record.HostKilled, sec)},
-		plant{"the sender loses its disk as the receiver reboots", "", senderToo(record.DiskLost, sec)},
+		plant{"both hosts lose their power", "100000 had been delivered", senderToo(record.HostKilled, sec)},
+		plant{"the sender loses its disk as the receiver reboots", "100000 had been delivered", senderToo(record.DiskLost, sec)},
 		plant{"the sender is only killed as the receiver reboots", "100000 had been delivered", senderToo(record.AgentKilled, sec)},
 		plant{"the sender loses its disk when it has had time to tell", "100000 had been delivered", senderToo(record.DiskLost, 2100*ms)},
 		plant{"complete with less than its flow's size", "its flows had 100", completed(99)},
 		plant{"complete with its flow's size", "", completed(100)},
+		plant{"a lower bound, as the word ends its coflow", "", vouched(false)},
+		plant{"an exact count after the word", "its flows had 100", vouched(true)},
 		plant{"an exact count that lacks a byte", "and had 140", exactly(139)},
 		plant{"an exact count with every byte", "", exactly(140)},
 		plant{"a retry for which its coflow was still waiting", "400100 had been delivered", func(s *scene) {
@@ -501,11 +509,6 @@ func TestProgress(t *testing.T) {
 		plant{"a retry that is held while a follower is down", "for 9.000 s", func(s *scene) {
 			heldRetry(s)
 			s.fault(record.Coordinators, 0, 10*sec)
-		}},
-		plant{"a retry whose Receive does not return under a leader", "for 9.000 s", func(s *scene) {
-			heldRetry(s)
-			s.run.Listening = false
-			s.emit(1, sec, trace.Event{Kind: record.Asked, Flow: coflow.FlowKey{Coflow: 1, Attempt: 1}})
 		}},
 		plant{"flows that take turns to wait", words, func(s *scene) {
 			j := s.job("ads")

@@ -23,6 +23,7 @@ func (m *merge) checkRollback(s *coflowRecord, t *tally) {
 		return
 	}
 	m.checkExactCounts(s, t)
+	m.checkWithheld(s, t)
 	var after []record.Call
 	shown := shownIn(s.calls)
 	delivered := map[coflow.Time]bounds{} // by failover
@@ -50,10 +51,14 @@ func (m *merge) checkRollback(s *coflowRecord, t *tally) {
 	}
 }
 
-// checkFinalCount checks that a complete coflow shows at least the sizes of the flows in its seal.
+// checkFinalCount checks that a complete coflow shows at least the sizes of the flows in its seal. The job's word can end it
+// before any host has told those, and then only an exact count must have them.
 func (s *coflowRecord) checkFinalCount(t *tally) {
 	sealed := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result == record.Answered })
-	shown := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.State == coflow.Complete && showsService(c) })
+	vouched := s.word().Start != coflow.Never
+	shown := slices.IndexFunc(s.calls, func(c record.Call) bool {
+		return c.State == coflow.Complete && showsService(c) && (c.Exact || !vouched)
+	})
 	if sealed < 0 || shown < 0 {
 		return
 	}
@@ -168,7 +173,7 @@ func (c risingCount) passes(n coflow.Bytes) coflow.Time {
 }
 
 func showsService(c record.Call) bool {
-	return (c.Op == record.Get || c.Op == record.Wait) && c.Result == record.Answered && c.State >= coflow.Active && c.State < coflow.Forgotten
+	return (c.Op == record.Get || c.Op == record.Wait) && c.Result == record.Answered && c.State >= coflow.Active && c.State < coflow.Forgotten && !c.Withheld
 }
 
 func shownIn(calls []record.Call) risingCount {
@@ -192,7 +197,7 @@ func (m *merge) failoversBefore(at coflow.Time) (starts []coflow.Time) {
 
 // deliveredInContact counts the bytes delivered before a failover that a leader could have heard of:
 // either their agents were in contact with one for the second after, or they were for the second before the
-// failover. What an agent took to its grave in between is excused only if both hosts have lost their memory of it.
+// failover.
 func (m *merge) deliveredInContact(s *coflowRecord, failover coflow.Time) bounds {
 	var least, most []level
 	deadline := failover - rollbackLimit - m.clockError
@@ -210,7 +215,7 @@ func (m *merge) deliveredInContact(s *coflowRecord, failover coflow.Time) bounds
 			if mark.to > until {
 				break
 			}
-			if !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) || heard && !m.forgottenAtBothEnds(f, mark.span) {
+			if !apart.overlaps(span{mark.from, mark.to + rollbackLimit}) || heard {
 				least = append(least, level{mark.to, mark.bytes})
 				most = append(most, level{mark.from, mark.bytes})
 			}
@@ -242,29 +247,6 @@ func (m *merge) countedUntil(s *coflowRecord) func(*flow) coflow.Time {
 // outOfContact is when one of a flow's agents may have had no leader to report to.
 func (m *merge) outOfContact(f *flow) spans {
 	return m.under(f, record.AgentKilled, record.AgentPaused, record.AgentCut, record.LeaderLost, record.LeaderIsolated)
-}
-
-// forgottenAtBothEnds reports whether no record may be left of the bytes that a flow delivered at some time: its reader is
-// gone, and both of its hosts have lost their power or their disks too soon after.
-func (m *merge) forgottenAtBothEnds(f *flow, delivered span) bool {
-	return m.forgets(f.dst, delivered) && m.forgets(f.src, delivered) && (!f.in.clean || f.isTunnel() || m.readerLeft(f))
-}
-
-// forgets reports whether a host has lost its disk before it had had a second to tell a leader of a delivery, or its power
-// before it had had a second to sync.
-func (m *merge) forgets(host coflow.Host, delivered span) bool {
-	return slices.ContainsFunc(m.faults, func(loss record.Fault) bool {
-		if loss.Effect != record.DiskLost && loss.Effect != record.HostKilled || !among(loss.Hosts, host) || loss.End < delivered.from {
-			return false
-		}
-		here := &flow{src: host, dst: host}
-		unable := m.outOfContact(here)
-		if loss.Effect == record.HostKilled {
-			unable = m.under(here, record.AgentKilled, record.AgentPaused)
-		}
-		able := spans{{delivered.to, max(loss.Start, delivered.to)}}.minus(unable)
-		return !slices.ContainsFunc(able, func(s span) bool { return s.to-s.from >= rollbackLimit })
-	})
 }
 
 // checkSent checks that no count is more than had been sent when it was shown. A byte that was sent again counts once.

@@ -20,8 +20,16 @@ func (s *coflowRecord) word() record.Call {
 	return s.firstSeal(func(c record.Call) bool { return c.Received })
 }
 
+// tookSeal reports whether such a seal certainly took effect before the coflow ended.
+func (s *coflowRecord) tookSeal(such func(record.Call) bool) bool {
+	return s.firstSeal(func(c record.Call) bool { return c.Result == record.Answered && !c.State.Ended() && such(c) }).Start != coflow.Never
+}
+
 func (s *coflowRecord) firstSeal(such func(record.Call) bool) record.Call {
-	i := slices.IndexFunc(s.calls, func(c record.Call) bool { return c.Op == record.Seal && c.Result != record.Refused && such(c) })
+	i := slices.IndexFunc(s.calls, func(c record.Call) bool {
+		notFound := c.Result == record.Answered && c.State == coflow.Unknown
+		return c.Op == record.Seal && c.Result != record.Refused && !notFound && such(c)
+	})
 	if i < 0 {
 		return record.Call{Start: coflow.Never}
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
-	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
@@ -68,8 +67,6 @@ func (s *Scheduled) call(ctx context.Context, note record.Call, ask func() (clie
 	note.Start = clock.Now()
 	cf, err := ask()
 	if cf.Provisional { // The call goes on the record once it is durable, since it acknowledges nothing before.
-		claims, _ := trust.ReadTicket(cf.Ticket)
-		note.Home = &claims.Origin.Home
 		s.awaited.Go(func() {
 			durable, err := cf.Durable(ctx)
 			s.record(ctx, note, durable, err)

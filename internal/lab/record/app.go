@@ -33,7 +33,7 @@ const (
 	// SliceSet says that the operator has asked for a slice of Bytes parts in a billion.
 	SliceSet
 
-	Asked
+	_ // Records of release 0.3.0 use this number.
 	SenderQuit
 	ReceiverQuit
 )
@@ -71,9 +71,6 @@ func (a *App) SendEnded(flow coflow.FlowKey, ok bool) {
 func (a *App) Reading(flow coflow.FlowKey, on bool) {
 	a.emit(pick(on, Reading, Resting), flow, 0, 0, 0)
 }
-
-// Asked says that the receiver has asked for a retry. Reading follows once it has the reader.
-func (a *App) Asked(flow coflow.FlowKey) { a.emit(Asked, flow, 0, 0, 0) }
 
 // Quit says that the sender or the receiver is about to abort the flow of its own accord, so that an error is no surprise.
 func (a *App) Quit(flow coflow.FlowKey, side coflow.Side) {

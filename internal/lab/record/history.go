@@ -66,10 +66,6 @@ type Call struct {
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 	// Withheld says that a Get or a Wait showed a state and no count. Service then means nothing.
 	Withheld bool `json:"withheld,omitempty"`
-	// Home is the host whose agent gave a Register its provisional ticket, if one did.
-	Home *coflow.Host `json:"home,omitempty"`
-	// Entrance is the host that a Register named as one, if any.
-	Entrance *coflow.Host `json:"entrance,omitempty"`
 	// Delivered says that by End the job had heard that a Seal's flows have all arrived, whatever the Result.
 	Delivered bool `json:"delivered,omitempty"`
 

@@ -64,7 +64,6 @@ func (c *control) admitAtHome(r *run, reg registry.Register) bool {
 	ticket, _ := r.young.Ticket()
 	reg.ID, reg.Arrival, reg.Turnover = ticket.Coflow, ticket.Arrival, plan.Turnover(ticket.Turnover)
 	call := c.registerCall(reg)
-	call.Home = &r.home.host
 	provisional := call // It acknowledges nothing, and may take effect at any later time.
 	provisional.Start, provisional.End, provisional.Result, provisional.Reason = c.now, c.now, record.Errored, "provisional"
 	c.history.AddCall(provisional)
