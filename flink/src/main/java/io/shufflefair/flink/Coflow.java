@@ -80,7 +80,7 @@ final class Coflow implements Runnable {
     String logged = "";
     for (long pauseMs = 0; !jobOver.await(pauseMs, TimeUnit.MILLISECONDS); pauseMs = Math.min(2 * pauseMs + 10, LONGEST_PAUSE_MS)) {
       try {
-        JsonNode admitted = agent.call("/v1/register?entrances=any", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
+        JsonNode admitted = agent.call("/v1/register", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
         id = admitted.get("id");
         publish(Optional.of(admitted.get("ticket").asText()));
         return;

@@ -9,7 +9,6 @@ import io.shufflefair.spark.Failure.Reason;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
-import java.util.Collection;
 import java.util.function.Supplier;
 import org.apache.spark.storage.BlockManagerId;
 
@@ -71,7 +70,7 @@ class Agent {
   JsonNode register(String name, String job, String continues, long idleMs, boolean isNew)
       throws Failure {
     return call(
-        "/v1/register?entrances=any",
+        "/v1/register",
         JSON.createObjectNode()
             .put("name", name)
             .put("job", job)
@@ -81,15 +80,14 @@ class Agent {
   }
 
   /**
-   * Seals a coflow whose ticket has gone to no hosts but these. A broken connection must not fail
-   * it, since each block that such a connection cut off has been fetched again or failed its task.
-   * With {@code received}, it passes on the tasks' word that they have all their blocks.
+   * Seals a coflow. A broken connection must not fail it, since each block that such a connection
+   * cut off has been fetched again or failed its task. With {@code received}, it passes on the
+   * tasks' word that they have all their blocks, without which the coflow ends unverified.
    */
-  void seal(long id, Collection<String> hosts, boolean received) throws Failure {
-    ObjectNode request =
-        JSON.createObjectNode().put("id", id).put("accept_broken", true).put("received", received);
-    hosts.forEach(request.putArray("hosts")::add);
-    call("/v1/seal", request);
+  void seal(long id, boolean received) throws Failure {
+    call(
+        "/v1/seal",
+        JSON.createObjectNode().put("id", id).put("accept_broken", true).put("received", received));
   }
 
   void cancel(long id, String reason) throws Failure {

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -63,7 +62,7 @@ final class Coflows {
     FAILED
   }
 
-  /** One registration. Once it is closed its ticket goes to no one, so its hosts are final. */
+  /** One registration. Once it is closed its ticket goes to no one, so no more copies are lent. */
   private static final class Coflow {
     Tenant tenant;
     int stage;
@@ -71,7 +70,6 @@ final class Coflows {
     String name;
     String job;
     String continues;
-    final Set<String> hosts = new TreeSet<>();
     long lent; // so many copies of its ticket have not been given back
     long id; // 0 until it is admitted
     String ticket; // null while there is none that works
@@ -110,9 +108,8 @@ final class Coflows {
     }
   }
 
-  /** Returns a stage attempt's ticket for a host, other than the refused one. */
-  synchronized Ticket ticket(int stage, int number, Origin origin, String refused, String host)
-      throws Failure {
+  /** Returns a stage attempt's ticket, other than the refused one. */
+  synchronized Ticket ticket(int stage, int number, Origin origin, String refused) throws Failure {
     Coflow coflow = coflowOf(stage, number, origin);
     if (refused != null && refused.equals(coflow.ticket)) {
       coflow.ticket = null;
@@ -124,7 +121,6 @@ final class Coflows {
     } else if (coflow.ticket == null) {
       throw coflow.failure;
     }
-    coflow.hosts.add(host);
     coflow.lent++;
     return new Ticket(coflow.ticket, coflow.tenant.standingTicket);
   }
@@ -378,7 +374,7 @@ final class Coflows {
     if (outcome == Outcome.FAILED) {
       coflow.tenant.agent.cancel(id, "its stage attempt has failed, or was stopped");
     } else {
-      coflow.tenant.agent.seal(id, coflow.hosts, outcome == Outcome.SUCCEEDED || coflow.lent == 0);
+      coflow.tenant.agent.seal(id, outcome == Outcome.SUCCEEDED || coflow.lent == 0);
     }
   }
 

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Driver implements DriverPlugin {
   /**
-   * Stage, attempt, origin, a refused ticket or null, host. The answer is this verb with
+   * Stage, attempt, origin, a refused ticket or null. The answer is this verb with
    * the ticket and the standing ticket, or else an error's code with its message.
    */
   static final String TICKET = "ticket";
@@ -91,7 +91,7 @@ final class Driver implements DriverPlugin {
     Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
     String application = plain(conf.get(Settings.JOB, spark.appName()), 200);
     coflows = new Coflows(tenants, clock, this::describe, application, this::cancel);
-    // Spark drops events when it is busy. A coflow then ends later, and by the agents' evidence.
+    // Spark drops events when it is busy. A coflow then ends later, on the executors' word.
     spark.addSparkListener(
         new SparkListener() {
           @Override
@@ -202,9 +202,7 @@ final class Driver implements DriverPlugin {
   private String[] ticket(Object[] words) {
     try {
       Origin origin = new Origin((String[]) words[3]);
-      Ticket ticket =
-          coflows.ticket(
-              (int) words[1], (int) words[2], origin, (String) words[4], (String) words[5]);
+      Ticket ticket = coflows.ticket((int) words[1], (int) words[2], origin, (String) words[4]);
       return new String[] {TICKET, ticket.text, ticket.standingText};
     } catch (Failure failure) {
       return new String[] {failure.reason.code(), failure.getMessage()};

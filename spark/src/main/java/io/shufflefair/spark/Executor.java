@@ -28,7 +28,6 @@ final class Executor implements ExecutorPlugin {
   private PluginContext context;
   private Connections connections;
   volatile boolean inPlace; // as the agent last said
-  private volatile String host; // the cluster's name for this one
   private volatile Pool pool;
   private final Map<String, Boolean> warnings = new LruMap<>();
   private final Map<String, Stage> stages = new LruMap<>();
@@ -79,7 +78,6 @@ final class Executor implements ExecutorPlugin {
 
   private void note(JsonNode hello) {
     inPlace = hello.path("in_place").path("enabled").asBoolean();
-    host = hello.path("host").asText();
   }
 
   /** Returns the conversation with the agent, which is begun anew if the last one has ended. */
@@ -91,7 +89,7 @@ final class Executor implements ExecutorPlugin {
   }
 
   /** Fails while this host's agent is down, unless claimed connections can go on without it. */
-  private String hostIfUsable() throws Failure {
+  private void checkAgent() throws Failure {
     Pool last = pool;
     try {
       if (last == null || !last.isUp()) {
@@ -103,7 +101,6 @@ final class Executor implements ExecutorPlugin {
       }
       warnOnce("fetches go on at the floor, because " + failure.getMessage());
     }
-    return host;
   }
 
   @Override
@@ -123,11 +120,10 @@ final class Executor implements ExecutorPlugin {
     }
   }
 
-  /** Asks the driver for a stage attempt's ticket. The driver names this host in the seal. */
+  /** Asks the driver for a stage attempt's ticket. */
   Ticket ticket(String verb, Stage stage, String refused) throws Failure {
-    Object[] question = {
-      verb, stage.id, stage.attempt, stage.origin.words(), refused, hostIfUsable()
-    };
+    checkAgent();
+    Object[] question = {verb, stage.id, stage.attempt, stage.origin.words(), refused};
     String[] answer;
     try {
       answer = (String[]) context.ask(question);

@@ -132,16 +132,20 @@ final class Stage {
   }
 
   /**
-   * Drops and returns the tickets of a stage that rests and lacks no block. The driver may then seal
-   * their coflow as received, so a later fetch must ask again.
+   * Drops the ticket of a stage that rests. The driver may then seal its coflow, so a later fetch
+   * must ask again. It returns the borrowed tickets, as the word that lets the seal say received,
+   * only if the stage lacks no block.
    */
   synchronized String[] giveBack() {
-    if (borrowed.isEmpty() || usesItsCoflow(Clock.ms()) || missingBlocks.get() != 0) {
+    if (borrowed.isEmpty() || usesItsCoflow(Clock.ms())) {
+      return new String[0];
+    }
+    ticket = null;
+    if (missingBlocks.get() != 0) {
       return new String[0];
     }
     String[] tickets = borrowed.toArray(new String[0]);
     borrowed.clear();
-    ticket = null;
     return tickets;
   }
 

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,6 @@ class CoflowsTest {
     final BlockingQueue<String> sealed = new LinkedBlockingQueue<>();
     final CountDownLatch greeted = new CountDownLatch(1);
     final BlockingQueue<String> cancelled = new LinkedBlockingQueue<>();
-    volatile String hosts; // of the last seal
     volatile boolean received; // likewise
     volatile String lastJob;
     volatile boolean cancelsAtSeal;
@@ -112,7 +110,7 @@ class CoflowsTest {
     }
 
     @Override
-    synchronized void seal(long id, Collection<String> hosts, boolean received) throws Failure {
+    synchronized void seal(long id, boolean received) throws Failure {
       Reason failure = nextSeal.getAndSet(null);
       if (failure != null) {
         throw new Failure(failure, "failed");
@@ -121,7 +119,6 @@ class CoflowsTest {
         cancel(id, "");
         throw new Failure(Reason.COFLOW_CLOSED, "it has ended");
       }
-      this.hosts = hosts.toString();
       this.received = received;
       sealed.add(names.get((int) id - 1));
     }
@@ -222,12 +219,11 @@ class CoflowsTest {
   }
 
   @Test
-  void aSealNamesEveryHostThatHasTheTicketAndLaterOnesGetAnother() throws Exception {
+  void aStageThatHasSucceededGivesItsWordAndLaterFetchesGetAnotherCoflow() throws Exception {
     ticket(3, 0, null);
-    coflows.ticket(3, 0, ANYONE, null, "h7");
+    coflows.ticket(3, 0, ANYONE, null);
     coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
-    assertEquals("[h0, h7]", registry.hosts);
     assertEquals(true, registry.received);
     assertEquals("stage-3.0+1 after stage-3.0", ticket(3, 0, null));
   }
@@ -288,7 +284,7 @@ class CoflowsTest {
   @Test
   void aCoflowThatIsAdmittedAfterItsStageHasEndedIsSealed() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
-    assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
+    assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null));
     coflows.succeeded(3, 0);
     Thread.sleep(500);
     registry.refusals.clear();
@@ -300,7 +296,7 @@ class CoflowsTest {
     coflows.expect(3, 0, ANYONE);
     coflows.succeeded(3, 0);
     assertEquals("spark/my-app/7/stage-3.0", registry.sealed.take());
-    assertEquals("[]", registry.hosts);
+    assertEquals(true, registry.received);
   }
 
   @Test
@@ -321,7 +317,7 @@ class CoflowsTest {
     for (int stage = 0; stage < 2; stage++) {
       registry.refusals.put("spark/my-app/7/stage-" + stage + ".0", Reason.NO_COORDINATOR);
       int waiting = stage;
-      assertThrows(Failure.class, () -> coflows.ticket(waiting, 0, ANYONE, null, "h0"));
+      assertThrows(Failure.class, () -> coflows.ticket(waiting, 0, ANYONE, null));
     }
     coflows.succeeded(0, 0);
     registry.refusals.clear();
@@ -335,7 +331,7 @@ class CoflowsTest {
   void aRefusedStageDoesNotGetTheStandingTicket() throws Exception {
     registry.refusals.put("spark/my-app/7/stage-3.0", Reason.NOT_ADMITTED);
     for (int i = 0; i < 150; i++) {
-      assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null, "h0"));
+      assertThrows(Failure.class, () -> coflows.ticket(3, 0, ANYONE, null));
       Thread.sleep(10);
     }
   }
@@ -344,7 +340,7 @@ class CoflowsTest {
   private String ticket(int stage, int attempt, String refused) throws Exception {
     while (true) {
       try {
-        return coflows.ticket(stage, attempt, ANYONE, refused, "h0").text;
+        return coflows.ticket(stage, attempt, ANYONE, refused).text;
       } catch (Failure failure) {
         if (failure.reason.remedy != Failure.Remedy.RETRY) {
           throw failure;
