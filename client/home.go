@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -93,17 +94,43 @@ func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest
 // nothing is confirmed, but this host's agent goes on trying.
 func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
 	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
-	leaveWithHome := sync.OnceFunc(func() {
-		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), admissionPatience)
-		defer cancel()
-		c.callHome(brief, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
-	})
-	defer time.AfterFunc(homePatience, leaveWithHome).Stop() // The program may be killed while it waits.
-	cf, err := c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
-	if err != nil && expired(ctx) {
-		leaveWithHome()
+	defer c.leaveWithHomeIfSlow(ctx, homePatience, apiv1.CoflowServiceCancelProcedure, request)()
+	return c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
+}
+
+// leaveWithHome has the home go on with a seal or a cancel until a leader answers, and reports whether it will.
+func (c *Client) leaveWithHome(ctx context.Context, procedure string, request proto.Message) bool {
+	brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), admissionPatience)
+	defer cancel()
+	return c.callHome(brief, procedure, request, new(emptypb.Empty))
+}
+
+// leaveWithHomeIfSlow is leaveWithHome for a call to the leader that outlasts patience or ctx. The program may be killed while
+// it waits. The result must be called when the call returns.
+func (c *Client) leaveWithHomeIfSlow(ctx context.Context, patience time.Duration, procedure string, request proto.Message) (returned func()) {
+	leave := sync.OnceFunc(func() { c.leaveWithHome(ctx, procedure, request) })
+	timer := time.AfterFunc(patience, leave)
+	return func() {
+		timer.Stop()
+		if expired(ctx) {
+			leave()
+		}
 	}
-	return cf, err
+}
+
+// sealAsDelivered is SealAndWait for a block that has its coflow to itself, and whose seal has the word. That is all the proof
+// of delivery there can be. So if no leader answers at once, it leaves the seal with the home, and returns the coflow as it was.
+func (c *Client) sealAsDelivered(ctx context.Context, cf Coflow, s Seal) (Coflow, error) {
+	brief, cancel := context.WithTimeout(ctx, admissionPatience)
+	defer cancel()
+	sealed, err := c.Seal(brief, cf.ID, s)
+	if err == nil || !expired(brief) {
+		return c.untilEnded(ctx, cf.ID, sealed, err)
+	}
+	if c.leaveWithHome(ctx, apiv1.CoflowServiceSealProcedure, s.request(cf.ID, nil)) {
+		return cf, nil
+	}
+	return c.SealAndWait(ctx, cf.ID, s)
 }
 
 // A pendingCommit turns a provisional answer into a durable registration, in the background.
@@ -191,8 +218,12 @@ func (c *Client) awaitCommits(ctx context.Context) error {
 func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
 	found, provisional := c.router.pendingCommits.Load(id)
 	pending, _ := found.(*pendingCommit)
-	if seal, _ := request.(*apiv1.SealRequest); provisional && seal.GetTunnels() {
-		_, _ = pending.await(ctx) // Until then the leader may doubt agents that are older than the ticket.
+	seal, _ := request.(*apiv1.SealRequest)
+	if provisional && seal.GetReceived() { // In an outage the next coflow needs its slot.
+		defer c.leaveWithHomeIfSlow(ctx, admissionPatience, procedure, seal)()
+	}
+	if provisional && seal.GetTunnels() {
+		_, _ = pending.await(ctx) // Until then the leader does not know for which caller the seal speaks.
 	}
 	cf, err := c.callForCoflow(ctx, procedure, request, response)
 	if provisional && err == nil && cf.Name != pending.name {

@@ -19,20 +19,29 @@ import (
 const cancelTimeout = 5 * time.Second
 
 // A CoflowOption says how Client.Coflow registers its coflow, or ends it.
-type CoflowOption struct{ apply func(*Registration) }
+type CoflowOption struct{ apply func(*blockOptions) }
+
+type blockOptions struct {
+	Registration
+	untilDelivered bool
+}
 
 // RunOf names the job of which the coflow is a run; see Registration.Job.
 func RunOf(job string) CoflowOption {
-	return CoflowOption{func(r *Registration) { r.Job = job }}
+	return CoflowOption{func(o *blockOptions) { o.Job = job }}
 }
 
 // Unshared says that the block's name is new and its own, so that it starts as soon as one with no name; see Registration.Provisional.
 func Unshared() CoflowOption {
-	return CoflowOption{func(r *Registration) { r.Provisional = true }}
+	return CoflowOption{func(o *blockOptions) { o.Provisional = true }}
 }
 
-// UntilDelivered ends a block once its coflow is delivered. Only a commit shows that, so every block ends at that moment.
-func UntilDelivered() CoflowOption { return CoflowOption{func(*Registration) {}} }
+// UntilDelivered lets a block end during an outage, if it has no name or is Unshared, and its seal gives the receivers' word.
+// It then leaves the seal with its host's agent, and returns its coflow still Active. It is off because that seal is not
+// acknowledged: the coflow may yet end otherwise, although its bytes have arrived.
+func UntilDelivered() CoflowOption {
+	return CoflowOption{func(o *blockOptions) { o.untilDelivered = true }}
+}
 
 // Coflow registers a coflow for the time of job, whose sockets from Scope.Connect it schedules. The servers need no change,
 // but their ports must be among the operator's tunnel_ports. If name is empty, one is drawn.
@@ -49,11 +58,11 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 		return Coflow{}, err
 	}
 	here, caller := []string{entrance}, NewCaller()
-	wanted := Registration{Name: name, Entrances: here, Caller: caller}
+	wanted := blockOptions{Registration: Registration{Name: name, Entrances: here, Caller: caller}}
 	for _, option := range options {
 		option.apply(&wanted)
 	}
-	cf, err := c.registerOrWithdraw(ctx, wanted)
+	cf, err := c.registerOrWithdraw(ctx, wanted.Registration)
 	if err != nil {
 		return cf, err
 	}
@@ -83,7 +92,12 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := s.giveWord(&seal); err != nil {
 		return cf, err
 	}
-	ended, err := c.SealAndWait(ctx, cf.ID, seal)
+	var ended Coflow
+	if wanted.untilDelivered && seal.Received && (name == "" || wanted.Provisional) {
+		ended, err = c.sealAsDelivered(ctx, cf, seal)
+	} else {
+		ended, err = c.SealAndWait(ctx, cf.ID, seal)
+	}
 	if errors.Is(err, ErrConflict) { // Another caller with this name has sealed it, and the registration covers this host.
 		ended, err = c.Wait(ctx, cf.ID)
 	}

@@ -36,11 +36,7 @@ func (a *Agent) HasLease() bool {
 }
 
 // Admits reports whether the directory allows a new coflow with such a ticket, which states these hosts.
-// A ticket's ID can tell of no entrance but this host.
 func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {
-	if slices.ContainsFunc(entrances, func(name string) bool { return name != a.node.Self.Name }) {
-		return false
-	}
 	a.mu.Lock()
 	d, life := a.directory, a.core.Life()
 	a.mu.Unlock()

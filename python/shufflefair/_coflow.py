@@ -67,7 +67,8 @@ class Client:
 
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
-        `until` changes nothing: a coflow is known to be delivered only once it is complete.
+        `until="delivered"` lets such a block end with no coordinator too, if it has its receivers' word. The agent then goes on
+        with the seal, which is not acknowledged, and `state` is `delivered`.
         """
         # `provisional` lets a block start during an outage. It is off because a name may be shared. Turn it on wherever
         # none is. See journal/decisions/homes.md.
@@ -88,7 +89,7 @@ class Client:
         try:
             yield coflow
             if os.getpid() == owner:
-                coflow._finish(Deadline(timeout))
+                coflow._finish(Deadline(timeout), until if provisional else "complete")
         except BaseException as error:
             if os.getpid() == owner:
                 coflow._cancel(error, timeout)
@@ -140,7 +141,7 @@ class Coflow:
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
-        """After the block's success `complete`, or with `accept_broken` perhaps `unverified`."""
+        """After the block's success `complete` or `delivered`, or with `accept_broken` perhaps `unverified`."""
         self.reason = ""
         """Why it is not complete."""
         self._caller = caller
@@ -270,12 +271,12 @@ class Coflow:
             self._ended.set()
             return self._connections
 
-    def _finish(self, deadline: Deadline) -> None:
+    def _finish(self, deadline: Deadline, until: str) -> None:
         connections = self._end()
         self._raise_unless_excused()
         self._each(connections, lambda connection: connection.check(deadline))
         self._each(connections, lambda connection: connection.finish(deadline))
-        self._seal_and_wait(deadline)
+        self._seal_and_wait(deadline, until)
 
     def _each(self, connections: list[Connection], step: Callable[[Connection], None]) -> None:
         for connection in connections:
@@ -287,16 +288,18 @@ class Coflow:
                 self._note(error)
             self._raise_unless_excused()
 
-    def _seal_and_wait(self, deadline: Deadline) -> None:
+    def _seal_and_wait(self, deadline: Deadline, until: str) -> None:
         seal = {
             "id": self._id,
-            "hosts": [],  # The agent adds its own host, and the coordinators add every other that registered the name.
             "caller": self._caller,
             "received": self._received or not (self._failure or self._had_end or self._had_spare),
             "accept_broken": self._accept_broken or self._had_spare,
+            "until": until,
         }
         try:
-            self._client._call("/v1/seal", seal, deadline)
+            if self._client._call("/v1/seal", seal, deadline).get("provisional"):
+                self.state = "delivered"
+                return
         except Error as error:
             if error.code != "coflow_closed":  # Another block with this name may have sealed it. The wait will tell.
                 raise

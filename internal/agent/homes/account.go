@@ -70,7 +70,7 @@ func (s *Service) accountOf(by Credential) *account {
 
 // keep asks the leader an account's questions until the account is closed, or its token is refused.
 func (s *Service) keep(a *account) {
-	if !await(s.ctx, s.agent.Leased()) { // A quota must come behind this agent's start in the log, or its connections would be unverified.
+	if !await(s.ctx, s.agent.Leased()) { // A quota must come behind this agent's start in the log, or its coflows' counts could not be exact.
 		return
 	}
 	issuer := s.trust.Issuer()

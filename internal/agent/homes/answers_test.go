@@ -63,7 +63,7 @@ func TestADifferentSecondSealIsNotDelivered(t *testing.T) {
 // M2. The leader's ticket does not name the home, which is neither end of the tunnel.
 func TestAnUnreadUploadUnderTheLeadersTicketIsNotDelivered(t *testing.T) {
 	b := newTestbed(t)
-	cf := must(b.job.Get(b.ctx, b.provisional("").ID))
+	cf := must(b.job.Get(b.ctx, b.post("/v1/register", atOnce).ID))
 	b.upload(cf)
 	b.expectUndelivered(cf.ID, client.FirstFlows(0))
 }
@@ -122,7 +122,7 @@ func TestAProvisionalSealSucceedsOnlyOnceItsCoflowIsComplete(t *testing.T) {
 	must(far.Read(make([]byte, 1)))
 	b.check(far.Close())
 	_, _ = b.to.Wait(b.ctx, own.ID)
-	if lost, sound := seal(own.ID), seal(b.post("/v1/register", atOnce).ID); lost != "coflow_closed" || sound != "" {
+	if lost, sound := seal(own.ID), seal(b.post("/v1/register", map[string]any{"caller": 1, "provisional": true}).ID); lost != "coflow_closed" || sound != "" {
 		t.Errorf("the error was %q after a loss, and %q with none", lost, sound)
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A job that ends during an outage cannot seal or cancel its coflow, which would hold its tenant's place until it was
-// abandoned. So the home goes on with the call. The job has been told that it failed, and may or may not take effect.
+// abandoned. So the home goes on with the call. The job has been told only that it may yet take effect.
 //
 // The call is stored for the next agent, with a copy of the token that only a coordinator can read. The token may expire
 // first. So if it has a quota here, the call can also be handed over under that quota, which is kept until then.
@@ -49,6 +49,7 @@ func (k endingKey) name() string { return fmt.Sprintf("%s%d-%x", endingPrefix, k
 
 type ending struct {
 	request *apiv1.HandOverRequest // with a seal or a cancel
+	stored  bool                   // The next agent would find it.
 	stop    context.CancelFunc
 	over    signal
 }
@@ -58,13 +59,18 @@ type storedEnding struct {
 	Request []byte
 }
 
-// PursueSeal repeats a seal until a leader answers, unless the coflow's seal or cancel is being pursued already.
-// With Received it frees the coflow's slot, but only if it is stored: the coflow could otherwise stay active above the limit.
-func (s *Service) PursueSeal(token string, r *apiv1.SealRequest) {
+// PursueSeal repeats a seal until a leader answers, unless the coflow's seal or cancel is being pursued already. It reports
+// whether this seal would outlast the agent. Only then does Received free the coflow's slot, since the coflow could otherwise
+// stay active above its tenant's limit.
+func (s *Service) PursueSeal(token string, r *apiv1.SealRequest) (stored bool) {
 	id := coflow.ID(r.Id)
-	if s.pursue(token, id, &apiv1.HandOverRequest{Seal: r}) && r.Received {
+	r = proto.CloneOf(r)
+	r.Wait = nil
+	stored = s.pursue(token, id, &apiv1.HandOverRequest{Seal: r})
+	if stored && r.Received {
 		s.freeSlot(token, id)
 	}
+	return stored
 }
 
 // PursueCancel repeats a cancel until a leader answers, in place of any seal.
@@ -79,18 +85,22 @@ func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequ
 	switch earlier := s.endings.pursued[key]; {
 	case earlier != nil && earlier.request.Seal != nil && request.Seal == nil:
 		earlier.stop()
-	case earlier != nil || s.endings.counts[payer] >= maxEndings:
+	case earlier != nil:
+		return earlier.stored && request.Seal != nil && proto.Equal(earlier.request.Seal, request.Seal)
+	case s.endings.counts[payer] >= maxEndings:
 		return false
 	}
 	request.UnderQuota, request.EncryptedToken = uint64(s.quotaBehind(token, id, payer)), s.trust.EncryptToken(token)
 	if encoded, err := proto.Marshal(request); err == nil && (request.UnderQuota != 0 || len(encoded) <= maxUnprovenEnding) {
 		stored = s.store.put(key.name(), storedEnding{key, encoded})
 	}
-	s.charge(payer, s.startEnding(key, request, func(ctx context.Context) {
+	e := s.startEnding(key, request, func(ctx context.Context) {
 		if err := s.end(ctx, token, request); errors.Is(err, client.ErrDenied) && request.UnderQuota != 0 {
 			s.handOver(ctx, id, request)
 		}
-	}))
+	})
+	e.stored = stored
+	s.charge(payer, e)
 	return stored
 }
 
@@ -169,6 +179,7 @@ func (s *Service) inheritEndings() {
 		request := new(apiv1.HandOverRequest)
 		_ = proto.Unmarshal(found.Request, request) // The leader refuses what lacks a token and a quota.
 		e := s.startEnding(found.Key, request, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, request) })
+		e.stored = true
 		if request.UnderQuota == 0 {
 			s.charge(nil, e)
 		}

@@ -194,34 +194,31 @@ func TestOnlyATicketsHomeMayHandItOver(t *testing.T) {
 	must(b.to.Wait(b.ctx, cf.ID))
 }
 
-func TestAHomeThatMissedAnAgentsStartDoubtsItOnlyForOlderTickets(t *testing.T) {
+// U20.
+func TestAnAgentsStartThatAHomeHasMissedKeepsNoCoflowFromCompleting(t *testing.T) {
 	b := newTestbed(t)
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	older := b.post("/v1/register", atOnce)
 	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
-	time.Sleep(500 * time.Millisecond) // well over the doubt about the ticket's age
 	newer := b.post("/v1/register", atOnce)
 	wake := must(b.Inject(b.ctx, fault.PauseAgent, 0))
 	b.check(revive())
 	b.awaitQuota(b.from) // It comes behind that agent's start.
 	b.check(wake())
-	for cf, want := range map[client.ID]client.State{older.ID: client.Unverified, newer.ID: client.Complete} {
-		if ended, err := b.job.SealAndWait(b.ctx, cf, client.Seal{Tunnels: true}); ended.State != want {
-			t.Errorf("%q is %v (%v), want %v", ended.Name, ended.State, err, want)
-		}
+	for _, id := range []client.ID{older.ID, newer.ID} {
+		b.check(b.job.SealAndWaitDelivered(b.ctx, id, client.Seal{Tunnels: true, Received: true}))
 	}
 }
 
-func TestAHomesSealDoesNotOvertakeTheAgeOfAnAdoptedTicket(t *testing.T) {
+func TestAHomesSealCompletesATicketThatTheLeaderHasAdoptedMeanwhile(t *testing.T) {
 	b := newTestbed(t)
 	revive := must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	b.check(must(b.Inject(b.ctx, fault.KillAgent, 1))())
-	time.Sleep(500 * time.Millisecond) // well over the doubt about the ticket's age
 	var all []client.ID
 	for range 3 {
 		cf := b.post("/v1/register", atOnce)
 		b.move(client.Coflow{Ticket: cf.Ticket}, 0)()
-		b.inVain("/v1/seal", map[string]any{"id": cf.ID, "hosts": []string{"h1"}})
+		b.inVain("/v1/seal", map[string]any{"id": cf.ID, "received": true})
 		all = append(all, cf.ID)
 	}
 	wake := must(b.Inject(b.ctx, fault.PauseAgent, 0))

@@ -16,12 +16,13 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// The Go client makes five calls here, in package rpc's framing and with the coordinators' messages:
+// The Go client makes six calls here, in package rpc's framing and with the coordinators' messages:
 //
 //	LeaseQuota                         is answered at once, and only says that registrations will follow
 //	Register                           is answered at once, with a provisional ticket
 //	HandOver                           says that the ticket has arrived, and is answered once its registration is stored
 //	Register, with provisional_ticket  is answered once the registration is durable
+//	Seal                               is answered once the seal is stored, and confirms nothing
 //	Cancel                             is answered at once, and confirms nothing
 //
 // Every failure is a bare status 503. The client then asks the leader, which explains whatever is wrong.
@@ -58,7 +59,7 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 			token = strings.TrimPrefix(h.Value, "Bearer ")
 		}
 	}
-	registration, arrived, cancel := new(apiv1.RegisterRequest), new(apiv1.HandOverRequest), new(apiv1.CancelRequest)
+	registration, arrived, seal, cancel := new(apiv1.RegisterRequest), new(apiv1.HandOverRequest), new(apiv1.SealRequest), new(apiv1.CancelRequest)
 	switch {
 	case call.Path == apiv1.CoflowServiceLeaseQuotaProcedure:
 		s.Expect(Credential{Token: token})
@@ -68,6 +69,8 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 		c := s.holderOf(token, arrived.Registration.GetProvisionalTicket())
 		s.mu.Unlock()
 		reply(c != nil && s.Redeem(c), new(apiv1.HandOverResponse))
+	case call.Path == apiv1.CoflowServiceSealProcedure && proto.Unmarshal(call.Body, seal) == nil:
+		reply(s.PursueSeal(strings.Clone(token), seal), new(apiv1.SealResponse))
 	case call.Path == apiv1.CoflowServiceCancelProcedure && proto.Unmarshal(call.Body, cancel) == nil:
 		s.PursueCancel(strings.Clone(token), cancel)
 		reply(true, new(apiv1.CancelResponse))

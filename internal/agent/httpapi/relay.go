@@ -91,15 +91,13 @@ type registration struct {
 	// Provisional is off by default: client.Registration says why, and when to turn it on.
 	Provisional bool `json:"provisional"`
 
-	anyEntrance bool
 	keptAliveMs uint32 // in place of IdleMs, for a caller that sends keep-alives
 }
 
-// takeQuery reads the options that are given in the URL.
+// takeQuery accepts entrances=any, which says what holds for every ticket.
 func (r *registration) takeQuery(query url.Values) error {
-	r.anyEntrance = query.Has("entrances")
-	if r.anyEntrance && query.Get("entrances") != "any" {
-		return &tunnel.Error{Code: tunnel.BadRequest, Message: "entrances: give 'any', or leave it out for this host alone"}
+	if query.Has("entrances") && query.Get("entrances") != "any" {
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: "entrances: leave it out, since a ticket opens connections on any host"}
 	}
 	ms, err := strconv.ParseUint(cmp.Or(query.Get("kept_alive_ms"), "0"), 10, 32)
 	if err != nil {
@@ -120,7 +118,7 @@ func credentialOf(ctx context.Context) homes.Credential {
 	return homes.Credential{Token: ctx.Value(tokenKey{}).(string)}
 }
 
-// register states this host, since the caller may share its name with programs on others.
+// register names this host as an entrance, which makes the coflow one of connections.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
 	r.Name = cmp.Or(r.Name, rand.Text())
 	if r.keptAliveMs != 0 {
@@ -128,7 +126,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	}
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
-		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, AnyEntrance: r.anyEntrance, Caller: r.Caller, Provisional: r.Provisional,
+		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
 	}))
 	// The log must know of a second caller before that has the ticket.
 	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(young) {
@@ -137,7 +135,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
 		return nil, err
 	}
-	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: idle, Entrances: here, AnyEntrance: r.anyEntrance, Caller: r.Caller})
+	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller})
 	switch {
 	case err != nil:
 		return nil, err
@@ -153,29 +151,49 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 
 type sealing struct {
 	ID    client.ID `json:"id"`
-	Hosts []string  `json:"hosts"`
+	Hosts []string  `json:"hosts"` // It means nothing, and running programs still send it.
 	// AcceptBroken and Received are off by default: client.Seal says why, and when to turn them on.
 	AcceptBroken bool   `json:"accept_broken"`
 	Received     bool   `json:"received"`
 	Caller       uint64 `json:"caller"`
 	// Provisional is sent with Received by callers that take the answer to mean delivered, so that comes only once the coflow is complete.
 	Provisional bool `json:"provisional"`
+	// Until "delivered" is for a caller whose word is all that the coflow needs. If no leader answers at once, it is
+	// content that the home will go on with the seal.
+	Until string `json:"until"`
 }
 
-// seal adds this host to a list of hosts, so that an empty list does not read as no list, which stands for all hosts.
+// leaderPatience is how long such a caller waits for a leader that this host still hears.
+const leaderPatience = 250 * time.Millisecond
+
 func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
-	if r.Hosts != nil {
-		r.Hosts = append(r.Hosts, s.node.Self.Name)
+	if err := checkUntil(r.Until); err != nil {
+		return nil, err
 	}
 	by := credentialOf(ctx)
-	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, Hosts: r.Hosts, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
+	request := &apiv1.SealRequest{Id: uint64(r.ID), Tunnels: true, AcceptBroken: r.AcceptBroken, Received: r.Received, Caller: r.Caller}
 	if r.Received && s.home.Unsaved(by, "", r.ID) != nil { // The next coflow may need its slot before this call has timed out.
 		s.home.PursueSeal(by.Token, request)
 	}
-	err := s.home.AwaitSaved(ctx, by, "", r.ID)
-	if err == nil {
-		err = caller.Call(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
+	send := func(ctx context.Context) error {
+		if err := s.home.AwaitSaved(ctx, by, "", r.ID); err != nil {
+			return err
+		}
+		return caller.Call(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
 	}
+	if r.Received && r.Until == "delivered" {
+		if s.agent.HasLease() {
+			brief, cancel := context.WithTimeout(ctx, leaderPatience)
+			defer cancel()
+			if err := send(brief); !isUnanswered(err) {
+				return object{}, err
+			}
+		}
+		if s.home.PursueSeal(by.Token, request) {
+			return object{"provisional": true}, nil
+		}
+	}
+	err := send(ctx)
 	if isUnanswered(err) {
 		s.home.PursueSeal(by.Token, request)
 	}
@@ -183,6 +201,13 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 		err = awaitCompletion(ctx, caller, r.ID)
 	}
 	return object{}, err
+}
+
+func checkUntil(until string) error {
+	if !slices.Contains([]string{"", "complete", "delivered"}, until) {
+		return &tunnel.Error{Code: tunnel.BadRequest, Message: `until must be "complete" or "delivered"`}
+	}
+	return nil
 }
 
 func awaitCompletion(ctx context.Context, caller *client.Client, id client.ID) error {
@@ -217,8 +242,8 @@ func (r *waiting) takeQuery(query url.Values) (err error) {
 
 // awaitCoflow answers when the coflow has ended, or else with its present state in time for relayTimeout.
 func (s *Server) awaitCoflow(ctx context.Context, caller *client.Client, r waiting) (any, error) {
-	if !slices.Contains([]string{"", "complete", "delivered"}, r.Until) { // Only a complete coflow is known to be delivered.
-		return nil, &tunnel.Error{Code: tunnel.BadRequest, Message: `until must be "complete" or "delivered"`}
+	if err := checkUntil(r.Until); err != nil { // To a caller that has not given the word, only a complete coflow is known to be delivered.
+		return nil, err
 	}
 	lookAt := time.Now().Add(relayTimeout * 2 / 3)
 	if err := s.home.AwaitSaved(ctx, credentialOf(ctx), "", r.ID); err != nil {
