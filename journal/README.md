@@ -77,6 +77,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**
+- 2027-01-09 [No host proves that it had no connection](decisions/no-host-proves-that-it-had-no-connection.md)
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)
 - 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
 - 2027-01-09 [A seal names its attempts](decisions/a-seal-names-its-attempts.md)

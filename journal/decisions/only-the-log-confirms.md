@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: current, but for a block's `delivered`: see [No host proves that it had no connection](no-host-proves-that-it-had-no-connection.md)
 
 ## The problem
 

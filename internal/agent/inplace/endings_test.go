@@ -27,7 +27,11 @@ func (b *testbed) stateWithin(cf client.Coflow, patience time.Duration) client.S
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	b.job.Wait(ctx, cf.ID)
-	return cluster.Judged(must(b.job.Get(b.ctx, cf.ID)))
+	cf = must(b.job.Get(b.ctx, cf.ID))
+	if cf.State == client.Complete {
+		b.Errorf("coflow %d is complete without its job's word", cf.ID)
+	}
+	return cluster.Judged(cf)
 }
 
 func (b *testbed) killAndRestart(hosts ...int) {

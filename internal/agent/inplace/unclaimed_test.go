@@ -49,9 +49,12 @@ func scaled(o cluster.Options, scale float64) cluster.Options {
 	return o
 }
 
+// scheduledSize is what expectScheduled moves each way.
+const scheduledSize = 3 * coflow.MB
+
 func (b *testbed) expectScheduled(p pair) {
 	b.Helper()
-	const size = 3 * coflow.MB
+	const size = scheduledSize
 	for _, took := range []time.Duration{b.transfer(p.client, p.server, size), b.transfer(p.server, p.client, size)} {
 		if least := (promised * capacity).Time(size); took < least {
 			b.Errorf("a transfer took %v, want at least %v", took, least)

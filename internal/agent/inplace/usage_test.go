@@ -1,13 +1,13 @@
 package inplace_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
-	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // U12. No leader hears of the bytes before the agent that has counted them is killed.
@@ -65,15 +65,10 @@ func TestUsageHasEachByteOnceThroughClaimsAndRestarts(t *testing.T) {
 }
 
 func (b *testbed) expectUsage(moved coflow.Bytes, patience time.Duration) {
-	var charged coflow.Bytes
-	for until := time.Now().Add(patience); charged < moved && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
-		charged = 0
-		for _, row := range answer.GetRows() {
-			charged += coflow.Bytes(row.Bytes)
-		}
-	}
-	if charged != moved {
-		b.Errorf("%d bytes have moved, and the ledger has %d", moved, charged)
+	b.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	if err := b.AwaitUsage(ctx, moved); err != nil {
+		b.Error(err)
 	}
 }

@@ -11,3 +11,5 @@
 **Fix.** None was built. To free a slot at any seal would let coflows that still run exceed their tenant's limit.
 
 **Test.** `TestJobsOfStreamsKeepStartingInAnOutage` in `internal/agent/homes` is expected to fail. `TestTheHTTPAPISaysWhatItHasAcknowledged` demands RG4's wait.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).

@@ -11,3 +11,5 @@
 **Fix.** None was built.
 
 **Test.** `TestAnOlderTicketOpensATunnelAfterARebootInAnOutage` in `internal/agent/tunnel` is expected to fail.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).

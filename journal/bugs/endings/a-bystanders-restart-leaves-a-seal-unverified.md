@@ -11,3 +11,5 @@
 **Fix.** None was built. An agent could hand on, beside its fences, which coflows it has held and whether it had a pool. That would cover no reboot.
 
 **Test.** `TestABystandersRestartLeavesNoCoflowUnverified` in `internal/sched/plan` is expected to fail.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).

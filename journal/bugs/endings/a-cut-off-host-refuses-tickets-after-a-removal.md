@@ -11,3 +11,5 @@
 **Fix.** None was built. A ticket that lists this host could vouch for it, but today one that is signed again still lists a removed entrance.
 
 **Test.** `TestATicketOpensATunnelOnAHostThatHasMissedAnothersRemoval` in `internal/agent/tunnel` is expected to fail.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).

@@ -24,3 +24,5 @@ We first noted the highest ID. But a home's new tickets can have lower ones, and
 With its clock behind, a host is still exposed if that was so before its boot too, or if it joined after the seal, has an empty or old disk, or crashed within a second of its answer. To close the last, each answer would wait for a sync.
 
 **Tests.** `TestANewAgentTakesNoConnectionAfterItsHostsAnswer` in `internal/agent/tunnel`, and those of `internal/agent/entrances`, such as `TestTheDiskTellsOfFencesThatABootHasLost`. In `internal/sched/host`, `TestAFenceOutlivesItsAgent`, and the marked `TestAHostWhoseClockIsBehindTakesNoOldTicketForNew`.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).

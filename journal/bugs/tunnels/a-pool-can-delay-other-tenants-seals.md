@@ -12,3 +12,5 @@
 A move to a tenant that is new to the pool must then stop counting against that tenant's coflow.
 
 **Tests.** `TestAnEscapeInAPoolsOrdersHoldsUpNoOtherTenantsSeal` in `internal/agent/tunnel` is expected to fail.
+
+**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).
