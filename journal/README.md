@@ -66,7 +66,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Partitions and reboots that stopped everything in silence](decisions/cuts-and-reboots.md)
 - 2027-01-05 [What may complete or fail a coflow](decisions/evidence.md)
 - 2027-01-05 [When a tunnel is over, and what it has carried](decisions/the-end-of-a-tunnel.md)
-- 2027-01-08 [One rule for completion](decisions/one-rule-for-completion.md)
+- 2027-01-08 [One rule for completion](decisions/one-rule-for-completion.md): **superseded**
 - 2027-01-08 [What only the job knows](decisions/what-only-the-job-knows.md): **superseded**
 - 2027-01-09 [How a client knows that it speaks to the agent](decisions/knowing-the-agent.md)
 - 2027-01-09 [A Python block does not guess](decisions/a-python-block-does-not-guess.md)
@@ -79,6 +79,8 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**
 - 2027-01-09 [No host proves that it had no connection](decisions/no-host-proves-that-it-had-no-connection.md)
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)
+- 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md): **superseded**
+- 2027-01-09 [Only the job's word completes connections](decisions/only-the-jobs-word.md)
 - 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
 - 2027-01-09 [A seal names its attempts](decisions/a-seal-names-its-attempts.md)
 - 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md)

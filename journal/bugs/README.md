@@ -792,7 +792,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [VB3: A host that has added itself waits for a caller who does not exist](endings/an-added-entrance-waits-for-no-caller.md)
 - 2027-01-09 [Complete while a first attempt still delivered (C161)](endings/complete-while-a-first-attempt-delivered.md)
 - 2027-01-09 [A restart loses the cancel of a job that names its tenant (GC5)](endings/a-restart-lost-a-cancel-that-named-its-tenant.md)
-- 2027-01-09 [A received coflow waits for a connection to a lost host (E8, open)](endings/a-received-coflow-waits-for-a-lost-server.md)
+- 2027-01-09 [A received coflow waits for a connection to a lost host (E8)](endings/a-received-coflow-waits-for-a-lost-server.md)
 - 2027-01-09 [D230: A restore can leave a sound coflow of streams unverified](counts/a-restore-leaves-streams-unverified.md)
 - 2027-01-09 [OE1: Finishing an upgrade failed or hung open blocks](counts/finishing-an-upgrade-failed-open-blocks.md)
 - 2027-01-09 [VC6: A coflow of streams that was queued at a backup ended unverified](counts/a-restored-queued-coflow-was-unverified.md)

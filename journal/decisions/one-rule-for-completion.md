@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [only the job's word](only-the-jobs-word.md)
 
 ## The problem
 

@@ -459,12 +459,13 @@ func TestACountSurvivesTheLossOfAllItsRecords(t *testing.T) {
 	}
 }
 
+// A73. No agent knows of the flow any more, and only its job can say that it has arrived.
 func TestASuccessSurvivesTheLossOfAllItsRecords(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "A73", Symptom: "does not complete", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s, c, cf := wiped(t, func(s *site, task *client.Client, cf client.Coflow) { s.must(<-s.carryWithin(task, cf, 0)) })
-	if _, err := c.SealAndWait(s.within(5*time.Second), cf.ID, client.FirstFlows(1)); err != nil {
+	seal := client.FirstFlows(1)
+	seal.Received = true
+	if _, err := c.SealAndWait(s.within(5*time.Second), cf.ID, seal); err != nil {
 		t.Errorf("its flow has succeeded, and the coflow does not complete: %v", err)
 	}
 }

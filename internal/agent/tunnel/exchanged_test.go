@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -8,36 +9,42 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
-// U10. Neither program has closed yet when the exit's agent restarts.
-func TestATunnelThatBreaksWithEveryByteReadFailsNoCoflow(t *testing.T) {
+// U10. Neither program has closed yet when the exit's agent restarts. The entrance sees the same whether or not the server has read
+// the last byte, so the same answer must be true of both. Only the job can know better.
+func TestFailedMeansThatAConnectionBrokeBeforeItsBytesWereKnownToBeRead(t *testing.T) {
 	t.Parallel()
-	t.Run("after an answer", func(t *testing.T) {
-		if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes"}) {
-			return
+	for name, lastStep := range map[string]func(near, far *net.TCPConn){
+		"the client has read an answer": func(_, _ *net.TCPConn) {},
+		"the server has read a request": func(near, far *net.TCPConn) { passByte(near, far) },
+		"the server has not read it":    func(near, _ *net.TCPConn) { must(near.Write([]byte{1})) },
+	} {
+		for _, madeUpFor := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", made up for=", madeUpFor), func(t *testing.T) {
+				t.Parallel()
+				b, near, far := exchangeOnce(t)
+				lastStep(near, far)
+				b.check(must(b.Inject(b.ctx, fault.RestartAgent, 1))())
+				b.expectReset("the client", near)
+				must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, AcceptBroken: madeUpFor, Received: madeUpFor}))
+				if madeUpFor {
+					b.expectEnd(client.Complete)
+				} else {
+					b.expectFailure("a connection on host h0 " + verdict.Break)
+				}
+			})
 		}
-		b, near, _ := exchangeOnce(t)
-		b.check(must(b.Inject(b.ctx, fault.RestartAgent, 1))())
-		b.expectReset("the client", near)
-		b.sealEntrance()
-		b.expectEnd(client.Unverified)
-	})
-	t.Run("after its end", func(t *testing.T) {
-		b, near, far := exchangeOnce(t)
-		b.check(far.CloseWrite())
-		must(io.ReadAll(near))
-		b.expectRestartToLeave(client.Unverified)
-	})
-	t.Run("before an answer", func(t *testing.T) {
-		if testenv.ExpectedToFail(t, testenv.Bug{ID: "U10", Symptom: "broke before all its bytes"}) {
-			return
-		}
-		b, near, far := exchangeOnce(t)
-		passByte(near, far)
-		b.expectRestartToLeave(client.Unverified)
-	})
+	}
+}
+
+func TestATunnelThatBreaksAfterItsServersEndWasReadFailsNoCoflow(t *testing.T) {
+	t.Parallel()
+	b, near, far := exchangeOnce(t)
+	b.check(far.CloseWrite())
+	must(io.ReadAll(near))
+	b.expectRestartToLeave(client.Unverified)
 }
 
 // QJ1. The client has read all that it was given, which is only a part of the answer.

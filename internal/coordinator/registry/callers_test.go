@@ -167,6 +167,19 @@ func TestABreakIsAcceptedOnlyIfEveryCallerAccepts(t *testing.T) {
 	}
 }
 
+func TestNoCoflowEndsUnverifiedAfterItsWord(t *testing.T) {
+	d := newDurable(t, Limits{})
+	d.expect(sharing(0, 0), coflow.Active)
+	seal := Seal{Coflow: 1, Seal: coflow.Seal{Tunnels: true}}
+	d.expect(seal, coflow.Active)
+	seal.Seal.Received = true
+	d.expect(seal, coflow.Active)
+	d.expect(End{{Coflow: 1, State: coflow.Unverified, Reason: "no word"}}, coflow.Unknown) // The planner had seen only the first seal.
+	if got := d.expect(seal, coflow.Complete); got.Reason != "" {
+		t.Errorf("its reason is %q", got.Reason)
+	}
+}
+
 func TestNoNewCallerFollowsTheSeal(t *testing.T) {
 	d := newDurable(t, Limits{})
 	d.expect(sharing(7, 0), coflow.Active)

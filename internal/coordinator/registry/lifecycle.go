@@ -132,7 +132,7 @@ func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		}
 		c := r.live[e.Coflow]
 		if c != nil && c.State == coflow.Active && (e.State == coflow.Failed || e.State.Finished() && c.Sealed) {
-			r.end(now, c, e)
+			r.end(now, c, r.withLatestWord(c, e))
 		}
 	}
 	r.admitQueued(now)

@@ -172,3 +172,11 @@ func (c *record) takeWords(all callers) {
 	all.sumUp(&c.live.seal)
 	c.AcceptBroken = c.live.seal.AcceptBroken
 }
+
+// withLatestWord completes a coflow whose word has reached the log just ahead of the planner's finding that it lacked nothing else.
+func (r *Registry) withLatestWord(c *record, e plan.Ending) plan.Ending {
+	if e.State == coflow.Unverified && c.live.seal.HasWord() && !r.hasOlderEndings() {
+		e.State, e.Reason, e.Unaccepted = coflow.Complete, "", false
+	}
+	return e
+}

@@ -34,7 +34,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "register a --hosts h0,h1", exitOK, "sft1"},
 		{tenant, "register a", exitOK, "Coflow #1 (a) is active."},
 		{admin, "register b --tenant ads", exitOK, "Coflow #2 (b) is active."},
-		{tenant, "register c --no-wait", exitOK, "is queued."},
+		{tenant, "register c --entrances h0 --no-wait", exitOK, "is queued."},
 		{tenant, "register d --no-wait", exitFailed, "queue of 1 is full; retry in"},
 		{tenant, "register d --timeout 1s", exitFailed, "deadline exceeded"},
 		{tenant, "register 42", exitUsage, "put a letter in it"},

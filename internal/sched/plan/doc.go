@@ -9,7 +9,7 @@
 //   - Take applies the log's changes, and then reports to the coflows that they mention (turn.go, reports.go, marks.go, retry.go).
 //   - Plan scores the coflows that have changed, plans rates, and emits the leases that are due (coflowshard.go, rates.go,
 //     hostshard.go). The pace of leases and reports is set in pace.go.
-//   - Starts, Endings and Checkpoint return what the leader must commit (starts.go, lifecycle.go, answers.go, checkpoint.go).
+//   - Starts, Endings and Checkpoint return what the leader must commit (starts.go, lifecycle.go, endings.go, checkpoint.go).
 //
 // Coflows are divided among coflow shards, and hosts among host shards. Whoever reads reports sorts their items
 // by shard (bundle.go). A coflow shard applies its own, and queues updates for hosts. The host shards then turn those
@@ -23,5 +23,5 @@
 // Counts go on after an ending (finalcounts.go): see journal/decisions/a-count-rises-after-the-end.md.
 //
 // The reasons are in journal/decisions/what-the-coordinator-decides.md, journal/decisions/books-and-desks.md,
-// journal/decisions/sending-less.md, journal/decisions/evidence.md and journal/decisions/the-final-count.md.
+// journal/decisions/sending-less.md, journal/decisions/only-the-jobs-word.md and journal/decisions/the-final-count.md.
 package plan

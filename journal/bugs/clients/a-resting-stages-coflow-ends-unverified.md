@@ -23,3 +23,5 @@ Nobody can then fetch under that ticket, and all that was fetched has arrived. A
 
 **Tests.** `aRestingStageIsReceivedOnlyIfEachCopyOfItsTicketIsBack`. We also had a real stage lose its cores after some fetches, while an agent's disk was wiped. Its coflow was unverified without the fix and complete with it, in one run each.
 Four minutes of `TestResultsUnderRandomFaults` passed both with and without the fix, so that shows only that it broke nothing. We did not run the whole soak.
+
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). No agent's disk matters any more. A stage whose job lacks its executors' word is unverified, which is true.

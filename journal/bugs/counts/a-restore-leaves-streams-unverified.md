@@ -18,3 +18,5 @@ Any agent that had ever had a connection, of whichever coflow, had the same effe
 Two fixes were not tried. An agent could hand the set to its successor in the memory directory, which covers restarts but no reboot. A registration that rules connections out would close all of it.
 
 **Test.** `TestOnlyConnectionsOfARevivedCoflowCastDoubtAfterARestore` in `internal/sched/host`. `TestARestoredCoflowOfStreamsCompletesUnderNewAgents` in `test/members` is expected to fail.
+
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). A ticket for streams opens no connection, so a restore can hide none.

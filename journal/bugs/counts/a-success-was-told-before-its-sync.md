@@ -33,3 +33,5 @@ The second is three changes in `successes.go`: hold every success, turn to the l
 
 **Tests.** `TestASuccessSurvivesAPowerCut` and `TestASuccessSurvivesAPowerCutWhileItsDiskIsSick` in `test/disks`, `TestAHungDiskHoldsUpSuccessesButNoBytes` in `agent`, and `savedacks_test.go` in `sched/plan`.
 `TestASuccessSurvivesTheLossOfAllItsRecords` shows what is left.
+
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). A seal of streams may say `received`.

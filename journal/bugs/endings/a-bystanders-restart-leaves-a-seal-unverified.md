@@ -12,4 +12,4 @@
 
 **Test.** `TestABystandersRestartLeavesNoCoflowUnverified` in `internal/sched/plan` is expected to fail.
 
-**Closed** by [No host proves that it had no connection](../../decisions/no-host-proves-that-it-had-no-connection.md).
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). No seal depends on a host any more.

@@ -28,3 +28,5 @@ For an unanswered write, the entrance sees the same whether the server has read 
 
 **QJ1.** That fix first asked for no end of the server's. An independent tester showed that a download which was cut after 2.4 of 10 MB then ended unverified, since a prompt reader has always read all that it was given.
 The entrance cannot tell a part from a whole answer without its end. `TestADownloadThatIsCutFailsItsCoflow` guards that.
+
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). It has the proof that nobody can know more than `failed` says.

@@ -1,4 +1,4 @@
-# A received coflow waits for a connection to a lost host (E8, open)
+# A received coflow waits for a connection to a lost host (E8)
 
 2027-01-09
 
@@ -18,3 +18,5 @@ With no fault it takes 0.2 s. So this explains minutes, but not all 19.
 **Still open;** no fix was built. A host could answer such a seal without the connections whose other agent is silent. It would have to learn that the seal says `received`.
 
 **Test.** `TestAReceivedCoflowEndsThoughAClosedConnectionsServerIsLost` is expected to fail.
+
+**Closed** by [the rule that only the job's word completes connections](../../decisions/only-the-jobs-word.md). The word waits for an open connection only until nothing has moved for 5 s.
