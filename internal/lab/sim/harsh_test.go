@@ -4,12 +4,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -195,5 +197,53 @@ func TestAProvisionalCoflowsCountOutlivesItsLeader(t *testing.T) {
 			t.Fatal(err)
 		}
 		play(t, Config{Workload: w, Faults: faults, Seed: seed, Threads: 1})
+	}
+}
+
+// The audit can judge only the seals that jobs make, so a run must have each kind.
+func TestJobsSealInEveryWay(t *testing.T) {
+	t.Parallel()
+	const s = time.Second
+	w := &workload.Workload{Hosts: 4, Link: slowLink, Scale: 250, Tenants: []workload.Tenant{{Name: "a", Weight: 1}}}
+	w.Coflows = every(60, trickle(0, 1, 3*s), trickle(2, 3, s))
+	faults, err := fault.Parse("retry-elsewhere:1@1s+40s,tunnels@42s+30s,kill-agent:1@50.5s+200ms", 1, Members, w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	play(t, Config{Workload: w, Faults: faults, Seed: 1, Threads: 1, Record: dir})
+	history, err := record.LoadHistory(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	seals, endings := map[coflow.ID]record.Call{}, map[string]int{}
+	for _, call := range history.Calls {
+		if call.Op == record.Seal {
+			seals[call.Coflow] = call
+		}
+	}
+	for _, call := range history.Calls {
+		seal := seals[call.Coflow]
+		if call.Op != record.Wait || !call.State.Ended() {
+			continue
+		}
+		words := []string{call.State.String()}
+		for word, holds := range map[string]bool{
+			"flows": seal.Flows > 0, "attempts": len(seal.Attempts) > 0, "received": seal.Received, "accept_broken": seal.AcceptBroken,
+		} {
+			if holds {
+				words = append(words, word)
+			}
+		}
+		slices.Sort(words[1:])
+		endings[strings.Join(words, " ")]++
+	}
+	for _, want := range []string{
+		"complete flows", "complete attempts flows", "complete flows received",
+		"complete received", "complete accept_broken received", "unverified", "failed",
+	} {
+		if endings[want] == 0 {
+			t.Errorf("no coflow is %q, among %v", want, endings)
+		}
 	}
 }
