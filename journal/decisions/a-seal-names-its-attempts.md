@@ -43,6 +43,6 @@ S63 stays open. It concerns a retry that begins after the completion, which no s
 They used to seal before any retry, and to seal connections with no word. Now:
 
 - Where readers can lose their output, half of the jobs of streams wait until each reader has finished or has been replaced, and name the replacements. Most of those have yet to begin. The other jobs seal before their data, and retry without names.
-- Jobs of connections register an entrance. They open a connection again if a fault has refused or broken it, and seal with `received` once every reader has reported. Under harsh faults a third of them seal before their data, and so without the word.
+- Jobs of connections register an entrance. They open a connection again if a fault has refused or broken it, and seal with `received` once every reader has reported. Under harsh faults a third of them seal before their data, and so without the word. Half of those repeat the seal once they have it.
 
 A refused connection used to be left out of its job, which then passed for complete.

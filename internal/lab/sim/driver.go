@@ -53,8 +53,9 @@ type run struct {
 	young       *home.Coflow // nil unless that has admitted it
 	provisional bool         // its registration is not yet known to be durable
 
-	launched int           // how many flows have had their first attempt
-	retries  map[int]retry // the newest attempt of each flow that has needed another
+	launched   int           // how many flows have had their first attempt
+	retries    map[int]retry // the newest attempt of each flow that has needed another
+	unverified bool          // Its coflow has ended so, and the job waits for its receivers.
 	sealing
 }
 
@@ -100,7 +101,7 @@ func (c *control) newRun(j *job) *run {
 		unusable = c.isDown
 	}
 	j.runs++
-	r.sealing = sealing{sealsFirst: c.sealsFirst(r), finished: map[int]bool{}}
+	c.planSeal(r)
 	if slices.ContainsFunc(j.spec.Flows, func(f workload.Flow) bool { return unusable(f.Src) || unusable(f.Dst) }) {
 		placed := *j.spec
 		placed.Flows = slices.Clone(placed.Flows)
@@ -167,7 +168,11 @@ func (c *control) hearTask(news taskNews) {
 	default:
 		c.hearFailure(r, index, news)
 	}
-	c.sealIfReady(r)
+	if r.unverified {
+		c.hearReceivers(r)
+	} else {
+		c.sealIfReady(r)
+	}
 }
 
 // hearFailure retries a stream, if a fault explains why it has failed.
@@ -221,7 +226,6 @@ func (c *control) retry(r *run, index int, attempt uint32, movesReader bool) {
 
 // conclude takes the coordinators' last word on a run. Whether a failure had a cause is for the audit to judge.
 func (c *control) conclude(r *run, got registry.Coflow, err error) {
-	delete(c.runs, r.id)
 	if id := r.job.outcome.Coflow; id != r.job.ended {
 		r.job.ended = id
 		r.job.endedAt = c.now
@@ -229,11 +233,36 @@ func (c *control) conclude(r *run, got registry.Coflow, err error) {
 			c.after(exactWithin, func() { c.lookUp(id) })
 		}
 	}
-	// A job that has sealed first could not pass its receivers' word on, so it knows more than its coflow shows.
-	complete := err == nil && (got.State == coflow.Complete || got.State == coflow.Unverified && r.sealsFirst && r.hasEveryWord())
-	if !complete && r.job.runs < c.mostRuns() {
-		c.begin(r.job)
-		return
+	if err == nil && got.State == coflow.Unverified && r.sealsFirst {
+		c.awaitReceivers(r)
+	} else {
+		c.endRun(r, err == nil && got.State == coflow.Complete)
 	}
-	c.finish(r.job, complete)
+}
+
+// awaitReceivers is for a job that has sealed its connections without the word. Their ending has told it nothing, and cuts none off.
+func (c *control) awaitReceivers(r *run) {
+	r.unverified = true
+	c.hearReceivers(r)
+	c.after(abandonAfter, func() {
+		if c.runs[r.id] == r {
+			c.endRun(r, false)
+		}
+	})
+}
+
+func (c *control) hearReceivers(r *run) {
+	if r.hasEveryWord() || r.broke || r.gaveUp {
+		c.endRun(r, r.hasEveryWord())
+	}
+}
+
+// endRun finishes a job, or runs it again.
+func (c *control) endRun(r *run, succeeded bool) {
+	delete(c.runs, r.id)
+	if !succeeded && r.job.runs < c.mostRuns() {
+		c.begin(r.job)
+	} else {
+		c.finish(r.job, succeeded)
+	}
 }

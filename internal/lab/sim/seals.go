@@ -12,7 +12,8 @@ import (
 // A seal cannot change, so a job must choose its moment. It says only what its tasks have told it, and their news takes a trip.
 //
 //   - A job that seals first does so once it has launched its last flow, or opened its last connection. Any attempt at a
-//     stream will do for it. It cannot vouch for connections, and learns from its receivers whether it has succeeded.
+//     stream will do for it. It cannot vouch for connections yet. Half of such jobs repeat the seal with the word once they
+//     have that, which races with the ending. The others never give it.
 //   - Any other job of streams waits until each flow's reader has finished or has been replaced. It names the
 //     replacements, which have mostly yet to begin. If none is left to wait for, it may pass on its readers' word.
 //   - Any other job of connections replaces those that a fault breaks, and seals with its receivers' word.
@@ -20,6 +21,7 @@ import (
 // sealing is what a run knows that bears on its seal.
 type sealing struct {
 	sealsFirst bool
+	addsWord   bool         // It repeats its seal of connections with the word.
 	connecting int          // how many connections have been asked for, and are neither open nor refused yet
 	finished   map[int]bool // the flows whose newest attempt's reader has said that it has everything
 	broke      bool         // A connection has broken.
@@ -34,13 +36,16 @@ func (c Config) losesOutput() bool {
 	return fault.Has(c.Faults, fault.RetryHere) || fault.Has(c.Faults, fault.RetryElsewhere)
 }
 
-// sealsFirst chooses the usual way for a run's transport. Where faults make the other way differ, jobs take both in turn.
-func (c *control) sealsFirst(r *run) bool {
+// planSeal chooses the usual way for a run's transport. Where faults make the other ways differ, jobs take them in turn.
+func (c *control) planSeal(r *run) {
 	turn := r.job.index / 2 // Transports alternate too.
 	if r.tunnels {
-		return c.harsh && r.job.runs == 1 && turn%3 == 0
+		r.sealsFirst = c.harsh && r.job.runs == 1 && turn%3 == 0
+		r.addsWord = r.sealsFirst && turn%2 == 0
+	} else {
+		r.sealsFirst = !c.readersReport || turn%2 == 0
 	}
-	return !c.readersReport || turn%2 == 0
+	r.finished = map[int]bool{}
 }
 
 func (r *run) hasEveryWord() bool { return len(r.finished) == len(r.spec.Flows) }
@@ -62,6 +67,8 @@ func (r *run) knowsLastAttempts() bool {
 // sealIfReady seals a run if its moment has come.
 func (c *control) sealIfReady(r *run) {
 	switch {
+	case r.seal != nil && r.addsWord && !r.seal.Received && r.hasEveryWord():
+		r.seal.Received = true
 	case r.seal != nil || r.launched < len(r.spec.Flows) || r.connecting > 0: // A sealed coflow takes no more connections.
 		return
 	case r.tunnels && (r.sealsFirst || r.gaveUp):
