@@ -37,7 +37,7 @@ type Conn struct {
 	stream     streamState
 	writing    int   // how many calls of Write and ReadFrom have not returned
 	reads      int   // how many reads have brought bytes
-	unanswered int64 // So many bytes have been written since the last of those.
+	unanswered int64 // the size of the longest write since the last of those
 	reading    bool  // The last read has not returned, or was cut off by the connection's close.
 	readFailed bool  // It has timed out or met a reset, and nothing has been written since.
 	framed     bool  // It began as TLS or HTTP/2 do, which send messages of their own at any time.
@@ -165,7 +165,7 @@ func (c *Conn) watch(own bool, write func() (int64, error)) (n int64, err error)
 	defer c.locked(func() { // also if a copy's source panics
 		c.writing--
 		if c.reads == reads && !own { // An answer can be read before its request's write has returned.
-			c.unanswered += n
+			c.unanswered = max(c.unanswered, n)
 		}
 		overtaken := c.library && n == 0 && errors.Is(err, net.ErrClosed) && c.closed.Load() // as by the Close that gRPC calls beside its writer
 		wasEmpty := n == 0 && outcome == sound                                               // It makes up for no write that has failed.

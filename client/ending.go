@@ -26,8 +26,8 @@ const (
 	writePatience = time.Second
 	// maxTrailer bounds what a server sends that is no answer: TLS's session tickets and closing message, or HTTP/2's last frames.
 	maxTrailer = 16 << 10
-	// maxFarewell bounds what TLS and HTTP/2 send on an idle connection: a closing message, or a few frames of control.
-	maxFarewell = 128
+	// maxControl bounds a write that HTTP/2 makes of its own accord, to acknowledge, widen a window or say goodbye.
+	maxControl = 128
 
 	unbounded = math.MaxInt64 - 1
 )
@@ -134,7 +134,7 @@ func (c *Conn) whyNoEnd() error {
 
 // isAnswered reports whether the job has read since it last wrote more than its protocol's own messages. It needs the lock.
 func (c *Conn) isAnswered() bool {
-	return c.unanswered == 0 || c.framed && c.unanswered <= maxFarewell
+	return c.unanswered == 0 || c.library && c.framed && c.unanswered <= maxControl
 }
 
 // refuseEnd resets a connection for a reason from whyNoEnd. It returns an error if the job may take lost bytes for sent.
@@ -265,11 +265,12 @@ func (c *Conn) judge(broken error) {
 	}
 	c.mu.Lock()
 	why, alertOnly := c.whyReset, c.library && c.alertOnly && !c.readFailed
-	stolen := c.reading && c.discarded > 0 && !((c.library || c.framed) && c.discarded <= maxTrailer)
+	wanted := c.reading || c.reads > 0 && c.unanswered == 0 // The job has asked for an answer, or has begun on one.
+	stolen := wanted && c.discarded > 0 && !((c.library || c.framed) && c.discarded <= maxTrailer)
 	c.mu.Unlock()
 	switch {
 	case broken == nil && stolen:
-		_ = c.scope.failHere(c, errors.New("its answer was still being read when the job returned: wait for the goroutine that reads it"), false)
+		_ = c.scope.failHere(c, errors.New("part of its answer was unread when the job returned: read all of it, and wait for any goroutine that does"), false)
 	case broken == nil:
 	case why != nil:
 		c.scope.fail(c.server, fmt.Errorf("%w (%w)", broken, why))

@@ -48,7 +48,7 @@ func UntilDelivered() CoflowOption {
 // Calls on several hosts may share a name. The first to finish seals the coflow, which then waits for the others' connections.
 //
 // The job ends each connection with CloseWrite: see Conn. When it returns nil and no connection is known to have broken, Coflow
-// discards what the servers of open sockets still send, and waits until those have closed. Then it seals the coflow, and
+// discards any answers that the job has not begun to read, and waits until the servers have closed. Then it seals the coflow, and
 // waits for its end. The seal gives the receivers' word if the agents saw every byte read and the job has read no server's
 // end, or else only after ConfirmReceived. If job fails, a connection breaks or ctx ends, Coflow resets the open sockets and
 // cancels the coflow, also one that is still queued.
@@ -88,7 +88,7 @@ func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error
 	if err := s.finish(); err != nil {
 		return cf, err
 	}
-	seal := Seal{Tunnels: true, Hosts: here, Caller: caller}
+	seal := Seal{Tunnels: true, Caller: caller}
 	if err := s.giveWord(&seal); err != nil {
 		return cf, err
 	}

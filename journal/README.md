@@ -71,9 +71,10 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [How a client knows that it speaks to the agent](decisions/knowing-the-agent.md)
 - 2027-01-09 [A Python block does not guess](decisions/a-python-block-does-not-guess.md)
 - 2027-01-08 [No switch for a right answer](decisions/no-switch-for-a-right-answer.md)
-- 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md)
-- 2027-01-09 [What ends a Go block's stream cleanly](decisions/explicit-ends-in-go.md)
-- 2027-01-09 [An end needs the job's word, or no reader](decisions/an-end-needs-a-word-or-no-reader.md)
+- 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md): **superseded**
+- 2027-01-09 [What ends a Go block's stream cleanly](decisions/explicit-ends-in-go.md): **superseded**
+- 2027-01-09 [An end needs the job's word, or no reader](decisions/an-end-needs-a-word-or-no-reader.md): **superseded**
+- 2027-01-09 [No end is held back, and none is guessed](decisions/no-end-is-held-or-guessed.md)
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current, except that [no answer ends a stream any more](an-end-needs-a-word-or-no-reader.md)
+Status: current, except that [no end waits for the block](no-end-is-held-or-guessed.md)
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: superseded by [No end is held back, and none is guessed](no-end-is-held-or-guessed.md)
 
 ## The problem
 

@@ -141,7 +141,7 @@ class Coflow:
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
-        """After the block's success `complete` or `delivered`, or with `accept_broken` perhaps `unverified`."""
+        """After the block's success `complete` or `delivered`, or `unverified` after `accept_broken` or a pool's overflow."""
         self.reason = ""
         """Why it is not complete."""
         self._caller = caller
@@ -232,7 +232,7 @@ class Coflow:
         a server that fails closes like one that has finished. So does one that speaks TLS, whose closing message to a peer
         that has closed looks like a lost upload. It includes `accept_broken`.
         """
-        # This is off until called, because nothing checks it. See journal/decisions/when-a-client-gives-its-word.md.
+        # This is off until called, because nothing checks it. See journal/decisions/no-end-is-held-or-guessed.md.
         self._received = self._accept_broken = True
 
     def _note(self, error: Error) -> None:

@@ -167,9 +167,10 @@ class Watched(socket.socket):
             error = current_failure()
             # If the program had closed it already, a file that only reads cuts nothing short.
             if not self._closed or self._later_files or self._stream.sharing.handed_out:
-                # urllib3 closes a spare connection while it handles its pool's refusal. A job's own queue looks the same.
-                self._stream.spare |= self._stream.undecided and self._stream.answered and isinstance(error, queue.Full)
+                was_idle = self._stream.undecided and self._stream.answered
                 self._stream.reset_if_failing(error)
+                # urllib3 closes a spare connection while it handles its pool's refusal. A job's own queue looks the same.
+                self._stream.spare |= was_idle and not self._stream.undecided and isinstance(error, queue.Full)
             self._later_files = list(self.files)
             self.is_closing = True
             try:

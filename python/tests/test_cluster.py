@@ -70,7 +70,11 @@ class WithServer(unittest.TestCase):
             list(threads.map(send, range(len(parts))))
         arrived = {Digest.outcomes.get_nowait() for _ in parts}
         self.assertEqual(arrived, {hashlib.sha256(p).digest() for p in parts})
-        self.assertGreaterEqual(c.delivered_bytes, 2_400_000)
+        self.assertTrue(c.delivered_bytes == 2_400_000 or (c.delivered_is_lower_bound and c.delivered_bytes < 2_400_000))
+        while (found := self.client._call_once("/v1/wait", {"id": c.id}))["service_bytes"] < 2_400_000:
+            self.assertTrue(found["service_is_lower_bound"])
+            time.sleep(0.05)
+        self.assertEqual(found["service_bytes"], 2_400_000)
         with self.assertRaisesRegex(shufflefair.Error, "has been left"):
             c.connect("h1", PORT)
         with self.assertRaisesRegex(shufflefair.Error, "new name"), self.client.coflow("fan-out"):

@@ -25,10 +25,10 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         scheduler.plugins["shuffle"].active_shuffles.get().run_id = 1
         coflows = _scheduler.Coflows(scheduler)
         coflows._client = mock.Mock(_call_once=agent)
-        second = asyncio.ensure_future(coflows._ticket("second", 1, "h0"))
+        second = asyncio.ensure_future(coflows._ticket("second", 1))
         await asyncio.wait([second], timeout=0.3)
         self.assertFalse(second.done(), "with no sibling, it must wait for its turn")
-        self.assertEqual(await coflows._ticket("first", 1, "h0"), "own")
+        self.assertEqual(await coflows._ticket("first", 1), "own")
         self.assertEqual(await asyncio.wait_for(second, 30), "standing")
 
     @mock.patch.object(_scheduler, "SIBLING_PATIENCE", 0.05)
@@ -51,7 +51,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         coflows = _scheduler.Coflows(scheduler)
         coflows._client, coflows._runs["sibling"] = mock.Mock(_call_once=agent), mock.Mock(holds_a_place=True)
         worker = mock.Mock(scheduler=mock.Mock(shufflefair_ticket=coflows._ticket))
-        run = {"shuffle_id": "second", "run_id": 1, "host": "h0"}
+        run = {"shuffle_id": "second", "run_id": 1}
         earlier = await asyncio.gather(coflows._ticket(**run), coflows._ticket(**run))
         token = "good"
         for ticket in sorted(earlier, key=coflows._runs["second"].standing_ticket.__eq__):
@@ -85,11 +85,43 @@ class Limits(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(await self.tickets_tried(state, forgotten), ["own", "standing" if state == "failed" else "own"])
 
     @mock.patch.object(_scheduler, "KEEP_ALIVE_SECONDS", 0.01)
-    async def test_a_run_outlives_a_forgotten_coflow_only_if_that_can_have_timed_out(self):
-        """QJ3."""
-        self.assertEqual(await self.tickets_tried(None, True), ["own", "own"])
-        with mock.patch.object(_scheduler, "KEPT_ALIVE_MS", 1):
-            self.assertEqual(await self.tickets_tried(None, True), ["own", "standing"])
+    async def test_a_coflow_that_was_forgotten_unheard_stops_its_shuffle(self):
+        """QJ3. The scheduler may have been cut off for longer than the idle time-out."""
+        for idle_ms in _scheduler.KEPT_ALIVE_MS, 1:
+            with mock.patch.object(_scheduler, "KEPT_ALIVE_MS", idle_ms):
+                self.assertEqual(await self.tickets_tried(None, True), ["own", "own"])
+
+    async def scheduled(self, agent):
+        """Returns a scheduler's plugin that has given out a ticket for run 1 of a shuffle."""
+        scheduler = mock.MagicMock(id="scheduler")
+        stock = scheduler.plugins["shuffle"]
+        stock.barrier, stock.active_shuffles.get().run_id = mock.AsyncMock(), 1
+        coflows = _scheduler.Coflows(scheduler)
+        coflows._client = mock.Mock(_call_once=agent)
+        await coflows._ticket("shuffle", 1)
+        return coflows
+
+    @mock.patch.object(_scheduler, "SEAL_PATIENCE", 3600)
+    async def test_a_coflow_that_was_forgotten_unheard_fails_its_barrier(self):
+        """QJ3. Its workers have sent their last shards, and ask for no ticket."""
+
+        def agent(path, body):
+            if not path.startswith("/v1/register"):
+                raise Error("coflow_closed", "there is no such coflow")
+            return {"id": 1, "ticket": "own"}
+
+        with self.assertRaisesRegex(Error, "forgotten"):
+            await (await self.scheduled(agent))._barrier("shuffle", 1, consistent=True)
+
+    async def test_only_a_runs_own_barrier_gives_the_word(self):
+        for run_id, consistent, want in (1, True, "/v1/seal"), (1, False, "/v1/cancel"), (2, True, "/v1/cancel"):
+            agent = mock.Mock(return_value={"id": 1, "ticket": "own"})
+            coflows = await self.scheduled(agent)
+            await coflows._barrier("shuffle", run_id, consistent)
+            coflows.transition(_scheduler.barrier_key("shuffle"), "processing", "memory")
+            await coflows.close()
+            ((path, body),) = [call.args for call in agent.call_args_list[1:]]
+            self.assertEqual((path, body.get("received", False)), (want, want == "/v1/seal"))
 
     async def tickets_tried(self, state, forgotten):
         looks, tried = [], []
@@ -118,12 +150,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
     @mock.patch.object(_scheduler, "SEAL_PATIENCE", 3600)
     async def test_a_barrier_does_not_outlast_its_run(self):
         """EE3. No leader answers the seal."""
-        scheduler = mock.MagicMock(id="scheduler")
-        stock = scheduler.plugins["shuffle"]
-        stock.barrier, stock.active_shuffles.get().run_id = mock.AsyncMock(), 1
-        coflows = _scheduler.Coflows(scheduler)
-        coflows._client = mock.Mock(_call_once=lambda path, body: {"id": 1, "ticket": "own"})
-        await coflows._ticket("shuffle", 1, "h0")
+        coflows = await self.scheduled(lambda path, body: {"id": 1, "ticket": "own"})
         with mock.patch.object(_scheduler.Run, "_seal", lambda run, coflow: asyncio.Future()):
             barrier = asyncio.ensure_future(coflows._barrier("shuffle", 1, consistent=True))
             await asyncio.wait([barrier], timeout=0.1)

@@ -43,10 +43,17 @@ func negotiating(next http.Handler) http.Handler {
 	})
 }
 
+// errOldBlock refuses blocks that would give the receivers' word for any server's end. Connectors never ask for Direct.
+var errOldBlock = &tunnel.Error{Code: tunnel.BadRequest, Message: "this block is of an earlier release, which trusts a server's end: upgrade the shufflefair package"}
+
 func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	var request tunnel.Request
 	if err := decode(w, r, &request); err != nil {
 		refuse(w, err)
+		return
+	}
+	if offer := r.Header.Get(tunnel.ProtocolHeader); request.Direct && offer != "" && compat.ParseRange(offer).Newest < compat.Newest {
+		refuse(w, errOldBlock)
 		return
 	}
 	request.DespiteDrain = r.URL.Query().Get(tunnel.DespiteDrainQuery) == "true"

@@ -86,8 +86,12 @@ func TestTheGoClientsCoflow(t *testing.T) {
 		}
 		return nil
 	}))
-	if len(arrived) != 3 || errors.Join(<-arrived, <-arrived, <-arrived) != nil || cf.State != client.Complete || cf.Service != 3<<20 {
+	if len(arrived) != 3 || errors.Join(<-arrived, <-arrived, <-arrived) != nil || cf.State != client.Complete {
 		t.Fatalf("the call returned before all had arrived whole: %+v", cf)
+	}
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	if final := must(b.job.Get(b.ctx, cf.ID)); final.Service != 3<<20 || cf.Service > final.Service || cf.Service < final.Service && !cf.ServiceIsLowerBound {
+		t.Errorf("the call gave %+v, and the final count is %d", cf, final.Service)
 	}
 
 	_, err = b.job.Coflow(b.ctx, "failed", func(s *client.Scope) error {

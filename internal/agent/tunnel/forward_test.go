@@ -110,11 +110,10 @@ func TestAForwardWithNoCommandGivesNoWord(t *testing.T) {
 	}
 }
 
-// A connection may have waited in the port when the agent died.
 func TestAForwardThatHasLostItsAgentGivesNoWord(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	_, interrupt := b.forward("h0", client.Unverified)
+	_, interrupt := b.forward("h0", allRead)
 	b.restart(0)
 	interrupt()
 }

@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 )
 
@@ -35,5 +36,19 @@ asyncio.run(upload())
 	b.check(conn.CloseWrite())
 	if _, err := io.ReadAll(conn); err == nil {
 		t.Error("the server read a clean end after half an upload")
+	}
+}
+
+// Such a block would give the receivers' word after any server's end.
+func TestABlockOfTheLastReleaseIsToldToUpgrade(t *testing.T) {
+	t.Parallel()
+	out, err := newTestbed(t).runBlocks(`
+import shufflefair
+shufflefair._agent.PROTOCOLS = "12-13"
+with shufflefair.Client().coflow() as c:
+    c.connect("h1", 8080)
+`)
+	if err == nil || !strings.Contains(string(out), "upgrade the shufflefair package") {
+		t.Errorf("the job gave %v: %s", err, out)
 	}
 }

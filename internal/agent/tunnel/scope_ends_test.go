@@ -350,6 +350,23 @@ func TestAReaderThatOutlastsItsGoJobGetsNoShortCleanEnd(t *testing.T) {
 	}
 }
 
+func TestAGoJobThatLeavesHalfAnAnswerUnreadCompletesNothing(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+		near, far := b.uploadPart(s, target)
+		b.check(near.CloseWrite())
+		must(io.WriteString(far, "half and half"))
+		endOf(far)
+		must(io.ReadFull(near, make([]byte, len("half"))))
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "unread") || cf.State != client.Cancelled {
+		t.Errorf("the call gave %v, and its coflow is %v", err, cf.State)
+	}
+}
+
 // GB8.
 func TestARefusedConnectIsNoConnectionOfAGoJob(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -168,6 +170,59 @@ func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 			t.Errorf("with HTTP/2 %v: %v", http2, err)
 		}
 	}
+}
+
+// Both versions of HTTP use a connection for large and small bodies at once, and leave spare ones and frames of control behind.
+func TestBusyHTTPCompletesAGoBlockWithNoWord(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	server := http.Server{TLSConfig: b.server, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(must(io.ReadAll(r.Body)))
+	})}
+	go server.ServeTLS(b.target, "", "")
+	for _, http2 := range []bool{false, true} {
+		for _, closes := range []bool{false, true} {
+			b.expectBlockCompletes(func(s *client.Scope) error {
+				web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: http2}}
+				var requests sync.WaitGroup
+				for _, size := range []int{0, 2, 5000, 100_000, 1 << 20, 2} {
+					requests.Go(func() {
+						answer := must(web.Post("https://h1:8080", "text/plain", bytes.NewReader(make([]byte, size))))
+						defer answer.Body.Close()
+						if got := must(io.ReadAll(answer.Body)); len(got) != size {
+							t.Errorf("%d of %d bytes came back", len(got), size)
+						}
+					})
+				}
+				if requests.Wait(); closes {
+					web.CloseIdleConnections()
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// net/http has the whole body by then, and widens HTTP/2's window with each piece that the job reads.
+func TestFramesOfControlAreNoRequestOfALibrary(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	server := http.Server{TLSConfig: b.server, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/large" {
+			w.Write(make([]byte, 200_000))
+		}
+	})}
+	go server.ServeTLS(b.target, "", "")
+	b.expectBlockCompletes(func(s *client.Scope) error {
+		web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
+		large := must(web.Get("https://h1:8080/large"))
+		defer large.Body.Close()
+		for range 30 { // Each answer takes its turn with a frame of the large one.
+			must(web.Get("https://h1:8080/")).Body.Close()
+		}
+		_, err := io.Copy(io.Discard, large.Body)
+		return err
+	})
 }
 
 // U14 and QD4. A close on an unread message sends the same reset as a refusal does, so only the job can tell them apart.

@@ -50,7 +50,7 @@ func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
 				b.Cleanup(entrance.Close)
 				return must(net.Dial("tcp", entrance.Address))
 			})
-			return b.callAgent(1, "/v1/seal", fmt.Sprintf(`{"id": %d, "hosts": []}`, cf.ID))
+			return b.callAgent(1, "/v1/seal", fmt.Sprintf(`{"id": %d, "received": true}`, cf.ID))
 		},
 	}
 	for name, participate := range participants {
@@ -91,20 +91,31 @@ func TestASharedNameWaitsForEveryHostThatRegisteredIt(t *testing.T) {
 	}
 }
 
-// The exit sees the break too, and has a caller of its own, who has accepted nothing.
-func TestACallersWordCoversItsTunnelAtBothEnds(t *testing.T) {
+// The exit sees the break too, and has a caller of its own, for whom the block cannot speak.
+func TestABlocksWordSpeaksForNoOtherCaller(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
-	target := b.listen(allowedPort)
-	must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h1"}, Caller: client.NewCaller()}))
-	cf, err := b.job.Coflow(b.ctx, "shared", func(s *client.Scope) error {
-		near, far := b.sendPart(s, target)
-		must(0, errors.Join(far.SetLinger(0), far.Close()))
-		b.expectReset("the client", near)
-		s.ConfirmReceived()
-		return nil
-	})
-	if err != nil || cf.State != client.Complete {
+	target, other := b.listen(allowedPort), client.NewCaller()
+	shared := must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h1"}, Caller: other}))
+	ended := make(chan error, 1)
+	go func() {
+		_, err := b.job.Coflow(b.ctx, "shared", func(s *client.Scope) error {
+			near, far := b.sendPart(s, target)
+			must(0, errors.Join(far.SetLinger(0), far.Close()))
+			b.expectReset("the client", near)
+			s.ConfirmReceived()
+			return nil
+		})
+		ended <- err
+	}()
+	b.await("the block had sealed", func() bool { return must(b.job.Get(b.ctx, shared.ID)).Sealed })
+	brief, stop := context.WithTimeout(b.ctx, 2*time.Second)
+	defer stop()
+	if cf, _ := b.job.Wait(brief, shared.ID); cf.State.Ended() {
+		t.Fatalf("the coflow is %v, though one caller has said nothing", cf.State)
+	}
+	cf, err := b.job.SealAndWait(b.ctx, shared.ID, client.Seal{Tunnels: true, Caller: other, Received: true, AcceptBroken: true})
+	if err = errors.Join(err, <-ended); err != nil || cf.State != client.Complete {
 		t.Errorf("the coflow is %v (%s, %v)", cf.State, cf.Reason, err)
 	}
 }

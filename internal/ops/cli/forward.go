@@ -215,7 +215,7 @@ func (f *forwarder) forward(cmd *cobra.Command) error {
 		return err
 	}
 	f.keepAddress(t)
-	f.seal = client.Seal{Tunnels: true, Hosts: []string{t.Entrance}, AcceptBroken: f.acceptBroken}
+	f.seal = client.Seal{Tunnels: true, AcceptBroken: f.acceptBroken}
 	if f.command != nil {
 		return f.runCommand(cmd, t)
 	}

@@ -22,3 +22,5 @@
 **Still open** for a program that takes longer over its exit, as on crowded cores. An independent tester saw Go's panic 16 times of 16, and a Java server's exception in none of 16.
 
 **Tests.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel` and `TestAGoServerThatPanicsResetsItsTunnel`. `TestAProgramThatLingersAfterItsCloseAndFailsResetsItsTunnel` is expected to fail.
+
+**Later.** The wait is gone: [no end is held back, and none is guessed](../../decisions/no-end-is-held-or-guessed.md).

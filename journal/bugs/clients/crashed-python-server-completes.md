@@ -26,3 +26,5 @@ A sound server is soon asleep in `accept`, and pays about a millisecond. Only a 
 **What is left.** A program that closes the socket itself and then lives on, or sleeps before it exits, has ended its own stream. So has one in a container whose processes the agent cannot see. Such a server can protect its clients by setting `SO_LINGER` to 0 until its answer is whole, as the blocks do.
 
 **Tests.** `TestAPythonServerThatDiesOfAnExceptionResetsItsTunnel`, `TestOnlyItsOwnFailureTakesBackAProgramsClose` and `TestABlockFailsIfItsServerFailsAsItCloses`.
+
+**Later.** The wait is gone: [no end is held back, and none is guessed](../../decisions/no-end-is-held-or-guessed.md).

@@ -40,7 +40,6 @@ class Run:
 
     def __init__(self, client: Client, run_id: int, name: str, job: str) -> None:
         self.id = run_id
-        self.hosts: set[str] = set()  # They have been given the ticket.
         self._client = client
         self._name = name
         self._later_names = (f"{name}+{n}" for n in itertools.count(1))
@@ -49,8 +48,8 @@ class Run:
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
         self.dropped: asyncio.Future[Any] = asyncio.Future()  # It is done once Dask has no more use for this run.
-        self._kept_at = time.monotonic()  # The idle time-out has begun no earlier.
         self._state = "active"  # The first ending that was heard, since the coordinators soon forget it.
+        self._reason = ""
         self._keeping_alive = asyncio.ensure_future(self._keep_alive())
 
     def _register(self) -> asyncio.Future[dict[str, Any]]:
@@ -72,19 +71,19 @@ class Run:
             await asyncio.sleep(KEEP_ALIVE_SECONDS)
             if self.holds_a_place:
                 with contextlib.suppress(Error, OSError):
-                    asked_at = time.monotonic()
                     await self._note_state(asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]}))
-                    self._kept_at = asked_at
 
     async def _note_state(self, answer: Awaitable[dict[str, Any]]) -> None:
+        """No clock tells a cancelled coflow from one that has timed out, so one that is forgotten stops its shuffle."""
         try:
-            state = (await answer)["state"]
+            found = await answer
+            state, reason = found["state"], found.get("reason", "")
         except Error as error:
             if error.code != "coflow_closed":
                 raise
-            state = "failed" if time.monotonic() - self._kept_at >= KEPT_ALIVE_MS / 1000 else "cancelled"
+            state, reason = "cancelled", "it has ended and been forgotten, and may have been cancelled"
         if self._state == "active" or state == "active":
-            self._state = state
+            self._state, self._reason = state, reason
 
     async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         attempt = functools.partial(self._client._call_once, path, body)
@@ -144,11 +143,14 @@ class Run:
     async def _seal(self, coflow: dict[str, Any]) -> Error | None:
         """Every worker has had an answer to each shard that it sent, also to those that it sent again."""
         try:
-            await self._call("/v1/seal", {**coflow, "hosts": sorted(self.hosts), "received": True, "accept_broken": True})
+            await self._call("/v1/seal", {**coflow, "received": True, "accept_broken": True})
         except Error as error:
-            if error.code != "coflow_closed" or (found := await self._call("/v1/wait", coflow))["state"] != "cancelled":
+            if error.code != "coflow_closed":
                 raise
-            return Error("cancelled", f"coflow {self._name} was cancelled: {found['reason']}")
+            await self._note_state(self._call("/v1/wait", coflow))
+            if self._state != "cancelled":
+                raise
+            return Error("cancelled", f"coflow {self._name} was cancelled: {self._reason}")
         return None
 
 
@@ -172,7 +174,7 @@ class Coflows(SchedulerPlugin):
         scheduler.handlers["shuffle_barrier"] = self._barrier
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
 
-    async def _ticket(self, shuffle_id: str, run_id: int, host: str, refused: bool = False) -> str | None:
+    async def _ticket(self, shuffle_id: str, run_id: int, refused: bool = False) -> str | None:
         """Returns None if that run is over."""
         shuffle = self._scheduler.plugins["shuffle"].active_shuffles.get(shuffle_id)
         if shuffle is None or shuffle.run_id != run_id or self._scheduler.tasks[barrier_key(shuffle_id)].state == "memory":
@@ -182,7 +184,6 @@ class Coflows(SchedulerPlugin):
             self._end(shuffle_id, "restarted")
             name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
             run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
-        run.hosts.add(host)
         return await run.ticket(lambda: any(other.holds_a_place for other in self._runs.values()), refused)
 
     async def _barrier(self, id: str, run_id: int, consistent: bool) -> None:
@@ -204,7 +205,8 @@ class Coflows(SchedulerPlugin):
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish in ("memory", "released", "erred", "forgotten") and (shuffle_id := id_from_key(key)):
-            self._end(shuffle_id, finish)
+            # Only `_barrier` gives the word, and has done so by now if it was this run that passed.
+            self._end(shuffle_id, "finished by another run" if finish == "memory" else finish)
 
     def _end(self, shuffle_id: str, outcome: str) -> None:
         if run := self._runs.pop(shuffle_id, None):

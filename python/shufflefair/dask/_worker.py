@@ -39,7 +39,7 @@ class Senders(WorkerPlugin):
         async def refresh_and_schedule(*args: Any, **which: Any) -> Any:
             run = await refresh(*args, **which)
             if run.rpc is worker.rpc:
-                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id, "host": hello["host"]}, in_place)
+                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id}, in_place)
                 run.inputs_done = pool.closing_after(run.inputs_done)
                 run.close = pool.closing_after(run.close)
                 answer_only_what_is_stored(run)
@@ -157,7 +157,7 @@ class Pool:
             asyncio.get_running_loop().run_in_executor(None, tunnel.await_end)
 
     def closing_after(self, step: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
-        """The coflow cannot end while it has a connection, and the run lives on until its output has been read."""
+        """Connections that outlast their coflow hold places on their hosts, and the run lives on until its output has been read."""
 
         async def step_and_close() -> None:
             try:
