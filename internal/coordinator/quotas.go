@@ -55,7 +55,7 @@ func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon f
 		done(quota, err)
 		return nil
 	}
-	// A ticket that knows of no agent's start leaves connections through that agent unverified.
+	// A ticket that has missed an agent's start leaves its coflow's count a lower bound.
 	waiting, abandon := context.WithTimeout(unchanged.ctx, min(request.Wait.AsDuration(), defaultWait))
 	context.AfterFunc(waiting, func() {
 		if c.term.ctx.Err() != nil { // Only the next leader will hear of a recall.

@@ -143,7 +143,7 @@ func (c *Coordinator) hostViews() map[coflow.Host]plan.HostView {
 }
 
 func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host {
-	// A dead agent's last report must not make its successor look ready, since a coflow that is registered then ends unverified.
+	// A dead agent's last report must not make its successor look ready, since a coflow that is registered then gets no exact count.
 	live := view.Live() && c.agentServer.Runs(h.ID, view.Incarnation)
 	announced, _ := c.builds.Load(h.ID)
 	software, _ := announced.(build)

@@ -39,7 +39,7 @@ type Quota struct {
 
 	turnover plan.Turnover  // when it was committed
 	redeemed coflow.FlowSet // IDs, counted from First
-	revived  bool           // It has come from a backup, so its coflows of connections end unverified.
+	revived  bool           // It has come from a backup, so its coflows may have had callers and bytes that the log lacks.
 }
 
 // Delegate ends some of a home's quotas, and gives it a new one of up to Slots if there is room.

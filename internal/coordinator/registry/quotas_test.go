@@ -331,7 +331,7 @@ func TestAnAdoptedCoflowKeepsItsEntrance(t *testing.T) {
 	}
 }
 
-// Its home would otherwise go on giving out tickets whose connections can only end unverified.
+// Its home would otherwise go on giving out tickets for which no caller's own word counts.
 func TestAQuotaFromABackupIsRecalled(t *testing.T) {
 	r := newCluster(t, Limits{}, 3, 1)
 	old := delegate(t, r, Quota{Slots: 8})

@@ -16,7 +16,7 @@ import (
 //
 // A host with many flows tells only the sum of what it has received, and its senders tell nothing. That sum and the watermarks
 // of the same sink are lower bounds of the same bytes, so each sink counts for the larger of the two.
-// Tunnels can complete a coflow on their entrances' word alone, so their tallies say how much the tunnels had carried when the
+// A coflow of tunnels can end before their exits are heard, so their entrances' tallies say how much the tunnels had carried when the
 // last of them ended. A crowded host also tells the sum of what its tunnels have sent.
 
 // A Watermark is the most bytes that anyone has seen sent of one attempt at a flow, or of some connections.

@@ -22,7 +22,7 @@ type Start struct {
 }
 
 // A replacedAgent is the one that a host had before its present one. A late report of it must not pass for another start,
-// which would cast doubt on the coflows of its successor.
+// which would keep the counts of its successor's coflows from becoming exact.
 type replacedAgent struct {
 	incarnation uint64
 	at          coflow.Time // on its own clock; 0 if there was none
