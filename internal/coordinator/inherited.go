@@ -70,9 +70,14 @@ func (t *term) doubt(id coflow.ID) {
 	}
 }
 
+func (d *doubtedTickets) has(id coflow.ID) bool {
+	_, doubted := d.admittedAt.Load(id)
+	return doubted
+}
+
 // noteAdmission runs under the registry's lock, once the planner's inbox has the coflow.
 func (d *doubtedTickets) noteAdmission(ticket coflow.Ticket) {
-	if _, doubted := d.admittedAt.Load(ticket.Coflow); doubted {
+	if d.has(ticket.Coflow) {
 		d.admittedAt.Store(ticket.Coflow, clock.Now())
 		d.last.Store(uint64(max(d.newest(), ticket.Arrival)))
 	}
@@ -86,7 +91,7 @@ func (t *term) missesHosts(k *takenCheckpoint, c registry.Coflow) bool {
 		return false
 	}
 	order := c.Arrival.Or(c.ID)
-	if _, doubted := t.doubted.admittedAt.Load(c.ID); doubted {
+	if t.doubted.has(c.ID) {
 		order = 0
 	}
 	counts := &k.inherited
@@ -139,7 +144,7 @@ func (t *term) mendCounts(before *takenCheckpoint, coflows []registry.Coflow) er
 				continue
 			}
 			coflows[i].Service = coflow.Withheld
-			if now, err := r.Get(registry.Caller{Admin: true}, c.ID); err == nil && !t.lacks(whole, c) {
+			if now, err := r.Get(registry.Caller{Admin: true}, c.ID); err == nil && (!t.lacks(whole, c) || r.IsSettled(c.ID)) {
 				coflows[i].Service = now.Service
 			}
 		}

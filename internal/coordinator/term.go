@@ -195,6 +195,7 @@ func (t *term) Started(s plan.Start) {
 }
 
 func (t *term) Admit(a plan.Admission) {
+	a.Inherited = a.Inherited || t.doubted.has(a.Ticket.Coflow)
 	t.inbox.change(plan.Change{Kind: plan.Admit, Coflow: a.Ticket.Coflow, Admission: &a})
 	t.doubted.noteAdmission(a.Ticket)
 	t.noteChange(a.Ticket.Coflow)

@@ -21,13 +21,23 @@ func (m *byteMeter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// firstCount asks until the count is not withheld.
+func (x trial) firstCount(id client.ID) client.Coflow {
+	for {
+		c, err := x.Get(x.ctx, id)
+		x.hosts[0].must(err)
+		if c.Service != client.Withheld {
+			return c
+		}
+	}
+}
+
 // expectCountAfterFailover lets everything rest with every agent in contact, and then kills the leader.
 func (x trial) expectCountAfterFailover(id client.ID, delivered int64) {
 	x.t.Helper()
 	time.Sleep(settleTime)
 	x.settle()[0].kill()
-	c, err := x.Get(x.ctx, id)
-	x.hosts[0].must(err)
+	c := x.firstCount(id)
 	if short := delivered - c.Service; short > 0 {
 		x.t.Errorf("the new leader shows %d bytes, and %d were delivered over %v before the failover: %d short, or %.2f s of the port",
 			c.Service, delivered, settleTime, short, float64(short)/x.capacity)

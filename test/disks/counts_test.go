@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -100,9 +101,24 @@ func (s *site) countThroughPowerCuts(whileOff func()) (shown client.Coflow, deli
 	s.kill("c0")
 	s.start("c0")
 	s.awaitReady("c0")
-	shown, err := c.Get(s.within(time.Minute), cf.ID)
-	s.must(err)
-	return shown, delivered
+	return s.firstCount(c, (*client.Client).Get, cf.ID), delivered
+}
+
+// firstCount repeats a call for as long as it withholds the count. Each answer must come at once, and say why.
+func (s *site) firstCount(c *client.Client, ask func(*client.Client, context.Context, client.ID) (client.Coflow, error), id client.ID) (shown client.Coflow) {
+	s.Helper()
+	if !eventually(2*time.Minute, func() bool {
+		var err error
+		shown, err = ask(c, s.within(10*time.Second), id)
+		s.must(err)
+		if (shown.Service == client.Withheld) != (shown.ServiceInDoubt != "") || shown.ID != id {
+			s.Fatalf("the answer is %+v", shown)
+		}
+		return shown.Service != client.Withheld
+	}) {
+		s.Fatalf("the count is still withheld: %s", shown.ServiceInDoubt)
+	}
+	return shown
 }
 
 // deliverWithin starts a flow within h1, and returns a function that has so many more bytes read.
@@ -244,10 +260,9 @@ func TestANewLeaderThatHearsNoHostForLongShowsNoOldCount(t *testing.T) {
 	failOverWithALateHost(t, 50*time.Second, "c0", "h1")
 }
 
+// OJ3
 func TestACancelsAnswerHasWhatOnlyALateHostKnows(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OJ3", Symptom: "the new leader shows 0 bytes of 400000: <nil>", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	cancel := func(c *client.Client, ctx context.Context, id client.ID) (client.Coflow, error) {
 		return c.Cancel(ctx, id, "")
 	}
@@ -280,12 +295,12 @@ func askWhileAHostIsLate(t *testing.T, ask func(*client.Client, context.Context,
 	s.start("c0")
 	s.awaitReady("c0")
 	defer time.AfterFunc(away, func() { _ = syscall.Kill(late, syscall.SIGCONT) }).Stop()
-	if shown, err := ask(c, s.within(time.Minute), cf.ID); err != nil || shown.Service != 4*size {
-		t.Errorf("the new leader shows %d bytes of %d: %v", shown.Service, 4*size, err)
+	if shown := s.firstCount(c, ask, cf.ID); shown.Service != 4*size {
+		t.Errorf("the new leader shows %d bytes of %d", shown.Service, 4*size)
 	}
 }
 
-// OG1 and OG2. A site restarts, and the only host that knows the count stays down.
+// OG1, OG2, OJ3 and OJ4. A site restarts, and the only host that knows the count stays down.
 func TestASilentHostHoldsUpOnlyTheCountsThatItMayHave(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
@@ -300,7 +315,7 @@ func TestASilentHostHoldsUpOnlyTheCountsThatItMayHave(t *testing.T) {
 	deliver(1000)
 	eventually(time.Minute, hasCount(1000))
 	s.awaitQuota(task)
-	time.Sleep(3 * time.Second) // The log then says which hosts are in contact.
+	time.Sleep(3 * time.Second) // The last leader has then long been current.
 	s.kill("c0")
 	unsaved, err := task.Register(s.within(time.Minute), client.Registration{Name: "unsaved", Provisional: true})
 	s.must(err)
@@ -309,35 +324,54 @@ func TestASilentHostHoldsUpOnlyTheCountsThatItMayHave(t *testing.T) {
 	defer task.Close()
 	s.start("c0")
 	s.awaitReady("c0")
-	if saved, err := unsaved.Durable(s.within(time.Minute)); err != nil || saved.ServiceInDoubt == "" {
+	if saved, err := unsaved.Durable(s.within(time.Minute)); err != nil || saved.Service != client.Withheld || saved.ServiceInDoubt == "" {
 		t.Errorf("a ticket from the outage is registered as %+v: %v", saved, err)
 	}
 
-	expect := func(command string, fails bool, want ...string) {
+	eventually(time.Minute, func() bool {
+		shown, _ := c.Get(s.within(time.Minute), cf.ID)
+		return strings.Contains(shown.ServiceInDoubt, "(h1)")
+	})
+	expect := func(command string, want ...string) {
 		t.Helper()
-		out, err := s.try(append(strings.Fields(command), "--tenant", "ads")...)
+		out, err := s.try(strings.Fields(command)...)
 		for _, text := range want {
-			if !strings.Contains(out, text) || (err != nil) != fails {
-				t.Errorf("`%s` should say %q. It ends with %v, and says: %s", command, text, err, out)
+			if !strings.Contains(out, text) || err != nil || shortCount.MatchString(out) {
+				t.Errorf("`%s` should say %q, and give no count. It ends with %v, and says: %s", command, text, err, out)
 			}
 		}
 	}
-	expect("show older --json --timeout 8s", true, "(h1)", "host remove")
-	expect("show older", false, "unknown", "(h1)", "host remove")
-	expect("list", false, "older", "unknown")
-	expect("register older --json", false, "ticket", "service_in_doubt")
-	expect("seal older --flows 1 --json", false, `"sealed": true`, "service_in_doubt")
-	expect("cancel older --json", false, "cancelled", "service_is_lower_bound")
+	const withheld, why = `"service_bytes": -1`, "(h1): start their agents, or drop them with `shufflefair host remove`"
+	expect("show older --tenant ads --json", withheld, why, `"saved_bytes": 1000`)
+	expect("show older --tenant ads", "withheld", why)
+	expect("list --tenant ads --state active", "older", "withheld")
+	expect("list --tenant ads --state active --json", withheld, why)
+	expect("register older --tenant ads --json", "ticket", withheld, why)
+	expect("seal older --tenant ads --flows 1 --json", `"sealed": true`, withheld, why)
+	for range 2 {
+		expect("usage", "withheld", why)
+		expect("usage --csv", ",ads,,withheld")
+		expect("usage --json", `"-1"`, why)
+		expect("cancel older --tenant ads --json", "cancelled", withheld, why)
+	}
+	if newer := s.register(c, "newer"); newer.Service != 0 {
+		t.Errorf("a coflow of this term has the count %d", newer.Service)
+	}
 	s.start("h1")
-	if !eventually(time.Minute, hasCount(2000)) {
-		t.Error("the count does not rise when the host returns")
+	if shown := s.firstCount(c, (*client.Client).Get, cf.ID); shown.Service != 2000 {
+		t.Errorf("the host is back, and the count is %d", shown.Service)
+	}
+	if !eventually(time.Minute, func() bool { return strings.Contains(s.run("usage", "--csv"), ",ads,,2000") }) {
+		t.Errorf("the host is back, and usage is %s", s.run("usage", "--csv"))
 	}
 }
 
+// shortCount matches a count of 0 or 1,000 bytes in any output.
+var shortCount = regexp.MustCompile(`"(service_)?bytes": +"?\d|\d k?B|,\d+(\n|$)`)
+
+// OJ3 and N110
 func TestUsageHasTheBytesOfAHostThatOutstaysItsCancelledCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OJ3", Symptom: "usage lacks", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.start("c0", "h1")
 	s.awaitReady("c0", "h1")
@@ -371,10 +405,9 @@ func (s *site) awaitQuota(task *client.Client) {
 	}
 }
 
+// RG1
 func TestARetryAfterTheCompletionIsCounted(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RG1", Symptom: "passes for exact", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.start("c0", "h0", "h1")
 	s.awaitReady("c0", "h0", "h1")
@@ -396,14 +429,18 @@ func TestARetryAfterTheCompletionIsCounted(t *testing.T) {
 	if !eventually(3*time.Second, func() bool { return !isExactlyZero() }) {
 		t.Error("1000 bytes were read, and a count of 0 passes for exact")
 	}
+	var usage string
+	if !eventually(time.Minute, func() bool { usage = s.run("usage", "--csv"); return strings.HasSuffix(usage, ",1000") }) || strings.Count(usage, "\n") != 1 {
+		t.Errorf("1000 bytes were read, and usage is %s", usage)
+	}
 }
 
 // unsynced has a task work on h1 while its disk syncs nothing and no leader runs. That host then loses power.
 func unsynced(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*site, *client.Client, client.Coflow) {
 	s := newSite(t, 1, 2)
 	d := s.onDrive("h1", 32<<20)
-	s.start("c0", "h1")
-	s.awaitReady("c0", "h1")
+	s.start("c0", "h0", "h1")
+	s.awaitReady("c0", "h0", "h1")
 	c := s.connect("ads")
 	task, cf := c.OnHost(s.socket("h1")), s.register(c, "unsynced")
 	s.deliverWithin(task, s.register(c, "first"))(1000) // It makes the file.
@@ -418,23 +455,34 @@ func unsynced(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*s
 	return s, c, cf
 }
 
-func TestACountSurvivesAPowerCutBeforeItsSync(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N32", Symptom: "the leader shows 0 bytes", Parallel: true}) {
-		return
-	}
+// N32. No record of the last bytes survives.
+func TestACountThatAPowerCutHasShortenedNeverPassesForExact(t *testing.T) {
+	t.Parallel()
 	s, c, cf := unsynced(t, func(s *site, task *client.Client, cf client.Coflow) { s.deliverWithin(task, cf)(1000) })
-	time.Sleep(2 * time.Second)
-	if shown, err := c.Get(s.within(time.Minute), cf.ID); shown.Service != 1000 {
-		s.must(err)
-		t.Errorf("the leader shows %d bytes of 1000", shown.Service)
+	s.expectLowerBound(c, cf.ID, 1000)
+}
+
+// expectLowerBound demands a true count of a coflow whose records are lost, before its end and once later counts are exact.
+func (s *site) expectLowerBound(c *client.Client, id client.ID, sent int64) {
+	s.Helper()
+	check := func() {
+		if shown := s.firstCount(c, (*client.Client).Get, id); !shown.ServiceIsLowerBound || shown.Service < 0 || shown.Service > sent {
+			s.Errorf("%d bytes were sent and read, and the coflow is %+v", sent, shown)
+		}
 	}
+	check()
+	_, err := c.Cancel(s.within(time.Minute), id, "")
+	s.must(err)
+	check()
+	s.must(cluster.AwaitFinalCounts(s.within(time.Minute), c))
+	check()
 }
 
 // wiped has a task work on h1, which then loses its disk and its memory. No leader runs, so no report can outrun the loss.
 func wiped(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*site, *client.Client, client.Coflow) {
 	s := newSite(t, 1, 2)
-	s.start("c0", "h1")
-	s.awaitReady("c0", "h1")
+	s.start("c0", "h0", "h1")
+	s.awaitReady("c0", "h0", "h1")
 	c := s.connect("ads")
 	task, cf := c.OnHost(s.socket("h1")), s.register(c, "wiped")
 	s.kill("c0")
@@ -448,15 +496,11 @@ func wiped(t *testing.T, work func(*site, *client.Client, client.Coflow)) (*site
 	return s, c, cf
 }
 
-func TestACountSurvivesTheLossOfAllItsRecords(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "N30", Symptom: "the leader shows 0 bytes", Parallel: true}) {
-		return
-	}
+// N30
+func TestACountThatHasLostAllItsRecordsNeverPassesForExact(t *testing.T) {
+	t.Parallel()
 	s, c, cf := wiped(t, func(s *site, task *client.Client, cf client.Coflow) { s.deliverWithin(task, cf)(1000) })
-	if shown, err := c.Get(s.within(time.Minute), cf.ID); shown.Service != 1000 {
-		s.must(err)
-		t.Errorf("the leader shows %d bytes of 1000", shown.Service)
-	}
+	s.expectLowerBound(c, cf.ID, 1000)
 }
 
 // A73. No agent knows of the flow any more, and only its job can say that it has arrived.
@@ -506,10 +550,9 @@ func (s *site) carryWithin(task *client.Client, cf client.Coflow, id client.Flow
 	return told
 }
 
+// RK1
 func TestAContinuationInheritsWhatWasCountedAfterTheEnd(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RK1", Symptom: "inherits only", Parallel: true}) {
-		return
-	}
+	t.Parallel()
 	const size = 12345
 	s := newSite(t, 1, 2)
 	s.start("c0", "h1")

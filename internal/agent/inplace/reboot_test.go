@@ -228,11 +228,9 @@ func TestAConnectionThatOpensWhileARebootedAgentCatchesUpIsScheduled(t *testing.
 	}
 }
 
-// The agents are gone while the last bytes move at the floor, so that neither can have saved them.
-func TestACountSurvivesTheCrashOfBothHosts(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T346", Symptom: "the count is", Parallel: true}) {
-		return
-	}
+// T346. The agents are gone while the last bytes move at the floor, so that neither can have saved them.
+func TestACountThatLacksBytesWhichNoAgentSawNeverPassesForExact(t *testing.T) {
+	testenv.Long(t)
 	const size = 20 * coflow.KB
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
@@ -246,8 +244,20 @@ func TestACountSurvivesTheCrashOfBothHosts(t *testing.T) {
 		restart()
 	}
 	b.check(b.AwaitLeases(b.ctx))
-	time.Sleep(2 * time.Second)
-	if shown := must(b.job.Get(b.ctx, cf.ID)); shown.Service != int64(2*size) {
-		t.Errorf("%d bytes were read, and the count is %d", 2*size, shown.Service)
+	b.expectLowerBound(cf, 0, 2*size)
+}
+
+// expectLowerBound demands a true count of a coflow that may lack bytes, before its end and once later counts are exact.
+func (b *testbed) expectLowerBound(cf client.Coflow, least, sent coflow.Bytes) {
+	b.Helper()
+	check := func(least coflow.Bytes) {
+		if shown := must(b.job.Get(b.ctx, cf.ID)); !shown.ServiceIsLowerBound || shown.Service < int64(least) || shown.Service > int64(sent) {
+			b.Errorf("%d bytes were sent and read, and the coflow is %+v", sent, shown)
+		}
 	}
+	check(0)
+	must(b.job.Cancel(b.ctx, cf.ID, ""))
+	check(0)
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	check(least)
 }

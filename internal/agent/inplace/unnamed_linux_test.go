@@ -3,8 +3,8 @@ package inplace_test
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -15,35 +15,38 @@ import (
 // U9. Nothing ever names the last bytes, as when their host crashes right after sending them.
 func TestADownloadIsCountedAlthoughItsSenderNeverNamesIt(t *testing.T) {
 	testenv.Long(t)
-	countUnnamedBytes(t, 1)
+	b, cf, _ := moveUnnamedBytes(t, 1)
+	b.eventually("the coflow counts all bytes", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(namedBytes+unnamedBytes) })
 }
 
-func TestAnUploadIsCountedAlthoughItsSenderNeverNamesIt(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U9", Symptom: "the count is", Parallel: true}) {
-		countUnnamedBytes(t, 0)
-	}
+// U9. Only the name would tell whether an upload's bytes are this coflow's or the next one's.
+func TestAnUploadThatItsSenderNeverNamesNeverPassesForExact(t *testing.T) {
+	testenv.Long(t)
+	b, cf, restart := moveUnnamedBytes(t, 0)
+	b.forgetKernel(0)
+	restart()
+	b.check(b.AwaitLeases(b.ctx))
+	b.expectLowerBound(cf, namedBytes, namedBytes+unnamedBytes)
 }
 
-func countUnnamedBytes(t *testing.T, sender int) {
-	const named, unnamed = 20 * coflow.KB, 100
+const namedBytes, unnamedBytes = 20 * coflow.KB, 100
+
+func moveUnnamedBytes(t *testing.T, sender int) (_ *testbed, _ client.Coflow, restart func()) {
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
 	var silenced atomic.Bool
 	p := b.middlebox(func(_ int, s []byte) bool { return !silenced.Load() || !isSignal(s) })
 	cf := b.register()
 	b.claim(p, cf)
-	from, to, patience := p.server, p.client, time.Minute
+	from, to := p.server, p.client
 	if sender == 0 {
-		from, to, patience = to, from, 3*time.Second
+		from, to = to, from
 	}
-	b.transfer(from, to, named)
+	b.transfer(from, to, namedBytes)
+	if sender == 0 {
+		b.eventually("the named bytes are counted", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(namedBytes) })
+	}
 	silenced.Store(true)
-	b.inject(fault.KillAgent, sender)
-	b.transfer(from, to, unnamed)
-	var counted coflow.Bytes
-	for until := time.Now().Add(patience); counted < named+unnamed && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
-		counted = coflow.Bytes(must(b.job.Get(b.ctx, cf.ID)).Service)
-	}
-	if counted != named+unnamed {
-		t.Errorf("%d bytes were read, and the count is %d", named+unnamed, counted)
-	}
+	restart = b.inject(fault.KillAgent, sender)
+	b.transfer(from, to, unnamedBytes)
+	return b, cf, restart
 }

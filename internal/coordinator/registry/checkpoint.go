@@ -22,7 +22,7 @@ func (r *Registry) Merge(saved Checkpoint) Command {
 		records := r.prefetchProgress(some)
 		for i := range some {
 			if c, p := records[i], &some[i]; c == nil {
-				counts = append(counts, mergedCount{ended: p.Coflow, service: p.Service(), exact: p.Exact})
+				counts = append(counts, mergedCount{final: r.mergeFinalCount(p)})
 			} else if c.State == coflow.Active {
 				counts = append(counts, r.mergeProgress(c, p))
 			}
@@ -36,16 +36,15 @@ type merged []mergedCount
 
 type mergedCount struct {
 	active  *record
-	ended   coflow.ID // if active is nil
+	final   finalCount // if active is nil
 	service coflow.Bytes
 	wider   uint32 // by so many hosts
-	exact   bool
 }
 
 func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	for _, n := range counts {
 		if n.active == nil {
-			r.raiseFinalCount(now, n.ended, n.service, n.exact)
+			r.raiseFinalCount(now, n.final)
 			continue
 		}
 		if n.wider > 0 {
@@ -56,11 +55,16 @@ func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	return Coflow{}, nil
 }
 
-func (r *Registry) mergeProgress(c *record, more *plan.Progress) mergedCount {
-	progress := &c.live.progress
+// ownProgress returns a coflow's progress in a form that no snapshot shares.
+func (r *Registry) ownProgress(c *record) *plan.Progress {
 	if c.snapshots != r.snapshots {
-		*progress, c.snapshots = progress.Clone(), r.snapshots
+		c.live.progress, c.snapshots = c.live.progress.Clone(), r.snapshots
 	}
+	return &c.live.progress
+}
+
+func (r *Registry) mergeProgress(c *record, more *plan.Progress) mergedCount {
+	progress := r.ownProgress(c)
 	width, marks := c.knownWidth(), len(progress.Marks)
 	progress.Merge(*more)
 	if c.openBytes == 0 || len(more.Marks) > 0 || len(progress.Marks) != marks {

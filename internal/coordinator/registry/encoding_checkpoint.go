@@ -25,6 +25,8 @@ const (
 	packedExact = 1 << iota
 	packedIdleSealed
 	packedFoldedAsAcked
+	packedSettled
+	packedOutrun
 )
 
 func isUsual(p *plan.Progress) bool { return len(p.Counts)+len(p.Retries)+len(p.Tallies) == 0 }
@@ -35,7 +37,7 @@ func estimateProgress(p *plan.Progress) int {
 }
 
 func appendProgress(dst []byte, p *plan.Progress) []byte {
-	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked))
+	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked), p.Settled, p.Outrun)
 	dst = appendNumbers(dst, uint64(p.Coflow), flags, uint64(p.Width), uint64(p.Busiest), uint64(p.FoldedBytes), uint64(p.WithSums),
 		p.Idle.Version, uint64(p.Idle.For), uint64(len(p.Marks)))
 	for _, m := range p.Marks {
@@ -103,6 +105,7 @@ func (u *unpacker) progress(p *plan.Progress, a *Arena) {
 	p.Coflow = coflow.ID(u.number())
 	flags := u.number()
 	p.Exact, p.Width = flags&packedExact != 0, uint32(u.upTo(math.MaxUint32))
+	p.Settled, p.Outrun = flags&packedSettled != 0, flags&packedOutrun != 0
 	p.Busiest, p.FoldedBytes, p.WithSums = coflow.Bytes(u.number()), coflow.Bytes(u.number()), coflow.Bytes(u.number())
 	p.Idle = plan.Idleness{Version: u.number(), For: time.Duration(u.number()), Sealed: flags&packedIdleSealed != 0}
 	p.Marks = carve(&a.marks, u.length())

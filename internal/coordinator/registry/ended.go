@@ -41,17 +41,10 @@ func (r *Registry) amendEnded(id coflow.ID, change func(record) record) {
 		was := ended.get(at.serial)
 		is := change(was)
 		ended.replace(at.serial, was.Name, &is)
-	}
-}
-
-func (r *Registry) raiseFinalCount(now coflow.Time, id coflow.ID, service coflow.Bytes, exact bool) {
-	r.amendEnded(id, func(c record) record {
-		if c.LowerBound {
-			r.raiseService(now, &c, max(c.Service, service))
-			c.LowerBound = !exact
+		if c := r.unsettled[id]; c != nil {
+			c.Coflow = is.Coflow
 		}
-		return c
-	})
+	}
 }
 
 func (a *tenantState) keptLongEnough(now coflow.Time, l Limits) bool {

@@ -38,16 +38,18 @@ func apply(t fataler, r *Registry, now time.Duration, c Command) Coflow {
 
 // A mirror keeps what a planner would, and notes any call that a planner could not make sense of.
 type mirror struct {
-	cluster  plan.Cluster
-	active   map[coflow.ID]plan.Admission
-	sealed   map[coflow.ID]coflow.Seal
-	ended    map[coflow.ID]coflow.State
-	starts   []plan.Start
-	mistakes []string
+	cluster   plan.Cluster
+	active    map[coflow.ID]plan.Admission
+	sealed    map[coflow.ID]coflow.Seal
+	ended     map[coflow.ID]coflow.State
+	unsettled map[coflow.ID]plan.Progress
+	starts    []plan.Start
+	mistakes  []string
 }
 
 func observe(r *Registry) *mirror {
 	m := &mirror{active: map[coflow.ID]plan.Admission{}, sealed: map[coflow.ID]coflow.Seal{}, ended: map[coflow.ID]coflow.State{}}
+	m.unsettled = map[coflow.ID]plan.Progress{}
 	r.Replay(m)
 	return m
 }
@@ -64,6 +66,10 @@ func (m *mirror) Started(s plan.Start) { m.starts = append(m.starts, s) }
 
 func (m *mirror) Admit(a plan.Admission) {
 	id := a.Ticket.Coflow
+	if a.Ended {
+		m.unsettled[id] = a.Progress
+		return
+	}
 	_, again := m.active[id]
 	m.expect(!again && m.ended[id] == 0 && a.Ticket.Weight == m.cluster.Weights[a.Ticket.Tenant], "admitted", id)
 	m.active[id] = a

@@ -92,11 +92,30 @@ func (h *jobHistory) expect(job string) coflow.Bytes {
 	return 0
 }
 
-// remember takes a coflow that has just ended. One that was cut short, or that continues another, is no whole run.
+// isWholeRun is false of a coflow that was cut short, or that continues another.
+func (c *Coflow) isWholeRun() bool { return c.Job != "" && c.State.Finished() && c.Inherited == 0 }
+
+// remember takes a coflow that has just ended.
 func (h *jobHistory) remember(c *Coflow) {
-	if c.Job != "" && c.State.Finished() && c.Inherited == 0 {
+	if c.isWholeRun() {
 		job := keyOf(c.Job)
 		h.put(pastRuns{c.Tenant, job, append(slices.Clip(h.runsOf(job)), c.Service)})
+	}
+}
+
+// amend takes an ended coflow whose count is about to rise. Runs of the same size need not be told apart.
+func (h *jobHistory) amend(c *Coflow, service coflow.Bytes) {
+	if !c.isWholeRun() {
+		return
+	}
+	job := keyOf(c.Job)
+	runs := slices.Clone(h.runsOf(job))
+	for i, bytes := range slices.Backward(runs) {
+		if bytes == c.Service {
+			runs[i] = service
+			h.put(pastRuns{c.Tenant, job, runs})
+			return
+		}
 	}
 }
 

@@ -157,11 +157,13 @@ func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
 	}
 	r.raiseService(now, c, max(c.Service, e.Service))
 	c.Busiest = max(c.busiestPort(), e.Busiest)
+	live := c.live
 	c.live, c.Turnover = nil, 0
 	a.jobs.remember(&c.Coflow)
 	delete(r.live, c.ID)
 	delete(a.unfinished, c.Name)
 	r.keepEnded(a, c)
+	r.keepUnsettled(c, live)
 	r.observer.End(c.ID, c.State)
 	for a.ended.count > r.setup.Enforced().Retained || a.ended.entrances > maxEndedEntrances {
 		r.forgetOldest(a)

@@ -4,7 +4,7 @@
 //	Register -> Queued -> Active -> Complete, Unverified, Cancelled or Failed -> Forgotten
 //
 // Each entry of the log is a Command. Admission is in admission.go, quotas.go and redeem.go, its callers and their seals in
-// callers.go and seals.go, the rest of a coflow's life in lifecycle.go and checkpoint.go, what stays of it in ended.go and archive.go, its job's earlier runs in jobs.go, the ledger of
+// callers.go and seals.go, the rest of a coflow's life in lifecycle.go and checkpoint.go, what stays of it in ended.go, archive.go and unsettled.go, its job's earlier runs in jobs.go, the ledger of
 // bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
@@ -61,6 +61,7 @@ type Registry struct {
 	closedUpTo    coflow.Arrival        // See ClosedUpTo.
 	live          map[coflow.ID]*record // the coflows that have not ended
 	ended         map[coflow.ID]place
+	unsettled     map[coflow.ID]*record          // See unsettled.go.
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts
 	lists         [2]int // by pool, what all tenants hold; see lists.go
@@ -96,12 +97,13 @@ type Counts struct{ Queued, Active, Ended int }
 // New returns a registry with default settings, and no tenants or hosts.
 func New() *Registry {
 	return &Registry{
-		setup:    &Setup{Settings: coflow.DefaultSettings()},
-		ended:    map[coflow.ID]place{},
-		live:     map[coflow.ID]*record{},
-		tenants:  map[coflow.Tenant]*tenantState{},
-		starts:   map[coflow.Host]plan.Start{},
-		observer: noObserver{},
+		setup:     &Setup{Settings: coflow.DefaultSettings()},
+		ended:     map[coflow.ID]place{},
+		unsettled: map[coflow.ID]*record{},
+		live:      map[coflow.ID]*record{},
+		tenants:   map[coflow.Tenant]*tenantState{},
+		starts:    map[coflow.Host]plan.Start{},
+		observer:  noObserver{},
 	}
 }
 
@@ -109,7 +111,7 @@ func New() *Registry {
 // any. An error means that nothing changed, except after a Fence.
 func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
 
-// Replay tells o the setup and every active coflow, oldest first, and from then on every change.
+// Replay tells o the setup and every active coflow, oldest first, then each unsettled count, and from then on every change.
 // It replaces the last observer; nil leaves none.
 func (r *Registry) Replay(o Observer) {
 	r.observer = o
@@ -126,6 +128,7 @@ func (r *Registry) Replay(o Observer) {
 			r.announce(c, true)
 		}
 	}
+	r.announceUnsettled()
 }
 
 // Setup returns what the operator has set. It never changes, so it may be read while commands are applied.

@@ -20,7 +20,7 @@ type Snapshot struct {
 	quotas            []Quota
 	clock, closedUpTo coflow.Arrival
 	reservingTerm     uint64
-	live              []*record
+	live, unsettled   []*record
 	archives          []endedRun
 	ended             []*record // Only a snapshot of protocol 11 or earlier has these.
 	fences            []Fence   // one for each tenant
@@ -39,7 +39,7 @@ type Snapshot struct {
 func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
-		live: make([]*record, 0, len(r.live)), turnover: r.turnover, absent: r.absent,
+		turnover: r.turnover, absent: r.absent,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
 	}
 	for _, q := range r.quotas {
@@ -53,24 +53,30 @@ func (r *Registry) Snapshot() *Snapshot {
 	}
 	s.starts = slices.AppendSeq(make([]plan.Start, 0, len(r.starts)), maps.Values(r.starts))
 	r.snapshots++
-	// The log waits for these copies. Each has a loop of its own, in which the cache misses overlap.
-	s.live = slices.AppendSeq(s.live, maps.Values(r.live))
-	records, states := make([]record, len(s.live)), make([]liveState, len(s.live))
-	for i, c := range s.live {
+	s.live, s.unsettled = copyRecords(r.live), copyRecords(r.unsettled)
+	return s
+}
+
+// copyRecords holds up the log. Each kind of copy has a loop of its own, in which the cache misses overlap.
+func copyRecords(byID map[coflow.ID]*record) []*record {
+	all := slices.AppendSeq(make([]*record, 0, len(byID)), maps.Values(byID))
+	records, states := make([]record, len(all)), make([]liveState, len(all))
+	for i, c := range all {
 		records[i] = *c
 	}
 	for i := range records {
 		c := &records[i]
 		states[i] = *c.live
-		c.live, s.live[i] = &states[i], c
+		c.live, all[i] = &states[i], c
 		c.live.progress.Coflow = c.ID
 	}
-	return s
+	return all
 }
 
 // Encode gives equal bytes for equal states.
 func (s *Snapshot) Encode() []byte {
 	slices.SortFunc(s.live, byID)
+	slices.SortFunc(s.unsettled, byID)
 	slices.SortFunc(s.starts, byHost)
 	data := appendMessage(appendHeader(make([]byte, 0, s.estimateSize()), compat.Newest), &storev1.Registry{
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
@@ -82,6 +88,9 @@ func (s *Snapshot) Encode() []byte {
 	// millions of ranges.
 	for one := range slices.Chunk(s.live, 1) {
 		data = appendMessage(data, &storev1.Registry{Live: each(one, encodeRecord)})
+	}
+	for one := range slices.Chunk(s.unsettled, 1) {
+		data = appendMessage(data, &storev1.Registry{Unsettled: each(one, encodeRecord)})
 	}
 	for _, run := range s.archives {
 		data = run.appendTo(data)
@@ -99,7 +108,7 @@ func (s *Snapshot) Encode() []byte {
 // estimateSize errs on the high side, since growing the buffer would take as much memory again.
 func (s *Snapshot) estimateSize() int {
 	size := 256*(len(s.setup.Hosts)+len(s.setup.Tenants)+len(s.quotas)) + 64*(len(s.jobs)+len(s.usage))
-	for _, c := range s.live {
+	for _, c := range slices.Concat(s.live, s.unsettled) {
 		size += 256 + len(c.Name) + len(c.Job)
 		if l := c.live; l != nil {
 			size += 4*(len(l.hosts)+len(l.seal.Flows)) + estimateProgress(&l.progress)
@@ -174,6 +183,12 @@ func Restore(data []byte) (*Registry, error) {
 			return nil, fmt.Errorf("%w: the ended coflows of tenant %d do not fit with the rest", errMalformed, run.tenant)
 		}
 	}
+	for _, c := range s.unsettled {
+		if c.live == nil || !c.State.Ended() || !r.StateOf(c.ID).Ended() {
+			return nil, fmt.Errorf("%w: the count of coflow %d does not fit with the rest", errMalformed, c.ID)
+		}
+		r.unsettled[c.ID] = c
+	}
 	return r, nil
 }
 
@@ -237,7 +252,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	var d decoder
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
-		live: each(in.Live, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
+		live: each(in.Live, d.record), unsettled: each(in.Unsettled, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover), absent: decodeAbsent(in.Absent),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -207,17 +206,6 @@ func (r *Registry) WithholdsUsage(by Caller, first, last Day) bool {
 		}
 	}
 	return false
-}
-
-// Rising yields the caller's coflows whose counts may still rise.
-func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
-	return func(yield func(Coflow) bool) {
-		for _, c := range r.live {
-			if c.State == coflow.Active && by.Owns(c.Tenant) && !yield(c.Coflow) {
-				return
-			}
-		}
-	}
 }
 
 // WithholdRows sets to coflow.Withheld the rows of today that some coflows' further bytes would enter, and adds those that are missing.

@@ -42,6 +42,8 @@ type control struct {
 
 // A leader is one term. It may outlive its majority, and then there are two.
 type leader struct {
+	unsavedAfter []plan.CheckpointNumber // the one before each checkpoint that is on its way to the log
+
 	c           *control
 	term        uint64
 	member      int
@@ -140,9 +142,7 @@ func (c *control) lead(member int, term uint64) {
 		l.proposeEndings()
 	})
 	l.every(plan.CheckpointPeriod, func() {
-		if part := l.planner.Checkpoint(); len(part) > 0 {
-			l.insist(registry.Checkpoint(part))
-		}
+		l.checkpoint()
 		l.takeOver(quotaAges)
 		if expire := (registry.Expire{SpareEnded: c.registry.Setup().Enforced().SparesEnded(c.now - l.began)}); expire.Due(c.registry, c.now) {
 			l.propose(expire, nil)
@@ -171,11 +171,29 @@ func (c *control) announcementSpread() time.Duration {
 	return 5 * time.Millisecond
 }
 
+// checkpoint proposes the next one, and tells the planner which are in the log.
+func (l *leader) checkpoint() {
+	before := l.planner.LastCheckpoint()
+	if part := l.planner.Checkpoint(); len(part) > 0 {
+		l.unsavedAfter = append(l.unsavedAfter, before)
+		l.insist(registry.Checkpoint(part), func() {
+			l.unsavedAfter = slices.DeleteFunc(l.unsavedAfter, func(n plan.CheckpointNumber) bool { return n == before })
+		})
+	}
+	saved := l.planner.LastCheckpoint()
+	if len(l.unsavedAfter) > 0 {
+		saved = l.unsavedAfter[0]
+	}
+	l.planner.Saved(l.c.now, saved)
+}
+
 // insist repeats a proposal until that is durable, since each holds only what has changed.
-func (l *leader) insist(part registry.Command) {
+func (l *leader) insist(part registry.Command, saved func()) {
 	l.propose(part, func(_ registry.Coflow, err error) {
 		if errors.Is(err, errLost) {
-			l.insist(part)
+			l.insist(part, saved)
+		} else {
+			saved()
 		}
 	})
 }
@@ -267,7 +285,9 @@ func (l *leader) Started(s plan.Start) {
 // Admit implements registry.Observer.
 func (l *leader) Admit(a plan.Admission) {
 	l.planner.Admit(l.c.now, a)
-	l.c.changed(a.Ticket.Coflow)
+	if !a.Ended {
+		l.c.changed(a.Ticket.Coflow)
+	}
 }
 
 // Seal implements registry.Observer.

@@ -31,7 +31,7 @@ type Report struct {
 	MoreAcks []coflow.Tenant
 	// LastRows are of ended coflows that have moved here since their last row. They are only for people to see, and are not repeated.
 	LastRows []HostCoflow
-	// Uncounted lists ended coflows whose bytes still moved here when the host stopped counting them.
+	// Uncounted lists ended coflows that have moved bytes here which their counts may lack.
 	Uncounted []coflow.ID
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
@@ -206,6 +206,7 @@ type Lease struct {
 	AckRate     uint32        // how many acknowledgements of each tenant the host may report in a second, as many watermarks and twice as many rows; or 0 for any number
 	MarkBudget  uint32        // A host that has more flows or watermarks than this reports sums in their place. 0 is no limit.
 	KeepMarks   bool          // The leader is late in saving what it has been told, so the host must forget no watermark.
+	SavedUpTo   coflow.Time   // The log has what the reports up to then, on the agent's clock, have told of ended coflows.
 	Start       uint32        // the turnover with which the log has recorded this agent, or 0
 
 	Settings coflow.Settings
@@ -285,6 +286,8 @@ type Sealed struct {
 type Ended struct {
 	Coflow coflow.ID
 	State  coflow.State
+	// Counted says that the leader still takes the coflow's watermarks, and will until the host's reports cease to have its row.
+	Counted bool
 }
 
 // An AckRate is how many of one tenant's acknowledgements a host may report in a second, and also how many of its watermarks.

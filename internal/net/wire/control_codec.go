@@ -229,6 +229,7 @@ func (l *Lease) walk(f *fields) {
 	integer(f, 61, &l.Start)
 	list(f, 62, &l.Missing, walkHost)
 	boolean(f, 70, &l.KeepMarks)
+	integer(f, 74, &l.SavedUpTo)
 	list(f, 81, &l.SavedAcks, walkKey)
 	integer(f, 82, &l.NextUsed)
 	integer(f, 84, &l.UsedBy)
@@ -308,6 +309,7 @@ func walkFlowRange(r *coflow.FlowRange, f *fields) {
 func (e *Ended) walk(f *fields) {
 	integer(f, 1, &e.Coflow)
 	integer(f, 2, &e.State)
+	boolean(f, 3, &e.Counted)
 }
 
 func (r *AckRate) walk(f *fields) {

@@ -30,8 +30,8 @@ type hostCoflow struct {
 	tally        tally.Coflow
 	counts       counts.Coflow
 	burst        *burst.Tracker // nil unless the coflow is inferred, and has its ticket
-	untold       coflow.Bytes   // what it has received since the last review, if no leader counts that
-	source       coflow.Source  // of an inferred coflow
+	late         lateBytes
+	source       coflow.Source // of an inferred coflow
 	busy         busyClock
 	progress
 

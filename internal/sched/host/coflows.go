@@ -231,15 +231,15 @@ const (
 
 // noteUsage bills what a coflow has received since the last review, unless a leader counts that.
 func (cs *Coflows) noteUsage(c *hostCoflow) {
-	if c.untold == 0 {
+	if c.late.unbilled == 0 || !c.late.uncounted && !c.id.Standing() {
 		return
 	}
 	application := lateApplication
 	if c.id.Standing() {
 		application = standingApplication
 	}
-	cs.usage.AddUsed(c.ticket.Tenant, application, c.untold)
-	c.untold = 0
+	cs.usage.AddUsed(c.ticket.Tenant, application, c.late.unbilled)
+	c.late.unbilled, c.late.billed = 0, true
 }
 
 // forgetStanding forgets a standing coflow that has been out of use for a while, since no leader will ever end it.

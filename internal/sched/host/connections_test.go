@@ -57,7 +57,8 @@ func TestOnlyACoflowThatIsCutShortCutsOffItsConnections(t *testing.T) {
 			receiver := s.hosts[1]
 			s.flow(tunnelKey, 0, 1, size, size)
 			s.run(100 * ms)
-			s.endCoflow(state)
+			receiver.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: ticket.Coflow, State: state, Counted: true}} })
+			s.endCoflow(state) // The leader has counted the bytes so far, and now ceases to.
 			before := receiver.got
 			s.run(100 * ms)
 			if moved := receiver.got - before; moved > port.Over(105*ms) {

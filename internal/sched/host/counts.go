@@ -18,7 +18,15 @@ type Counts struct {
 const Back = "back"
 
 // isCounted reports whether a leader has any use for the coflow's watermarks.
-func (c *hostCoflow) isCounted() bool { return !c.state.Ended() && !c.id.Standing() }
+func (c *hostCoflow) isCounted() bool {
+	return (!c.state.Ended() || c.state.Finished() && !c.late.uncounted) && !c.id.Standing()
+}
+
+// mayRaise is isCounted for a caller that is about to raise a watermark.
+func (c *hostCoflow) mayRaise() bool {
+	c.late.rose = c.state.Ended()
+	return c.isCounted()
+}
 
 func (f *flow) countedEnd() counts.End {
 	return counts.End{Coflow: &f.coflow.counts, Key: f.Key, Peer: f.Peer, Side: f.side}
@@ -48,7 +56,7 @@ func (in *Inbound) BeganElsewhere() { in.coflow.counts.BeganElsewhere() }
 
 // reach notes that so many of a flow's bytes have been sent.
 func (k *Counts) reach(f *flow, bytes coflow.Bytes) {
-	if !f.Metered && f.coflow.ticketed && f.coflow.isCounted() {
+	if !f.Metered && f.coflow.ticketed && f.coflow.mayRaise() {
 		k.keeper.Reach(&f.count, f.countedEnd(), bytes)
 	}
 }
@@ -77,14 +85,14 @@ func (k *Counts) NewNumber(now coflow.Time, t coflow.Ticket) coflow.FlowID {
 
 // SentInPlace says that so many bytes of a connection in place have been sent to a peer, and whether no more will be.
 func (k *Counts) SentInPlace(now coflow.Time, t coflow.Ticket, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
-	if c := k.coflows.forTicket(now, t); c.isCounted() && number >= coflow.FirstTunnelFlow {
+	if c := k.coflows.forTicket(now, t); c.mayRaise() && number >= coflow.FirstTunnelFlow {
 		k.keeper.SentInPlace(&c.counts, number, to, bytes, final)
 	}
 }
 
 // ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
 func (k *Counts) ArrivedInPlace(in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
-	if in.coflow.isCounted() && number >= coflow.FirstTunnelFlow {
+	if in.coflow.mayRaise() && number >= coflow.FirstTunnelFlow {
 		k.keeper.ArrivedInPlace(&in.count, in.countedEnd(), number, bytes, n)
 		if in.ended {
 			in.closeCount(nil)
@@ -109,9 +117,7 @@ func (k *Counts) AppendUnsaved(watermarks []counts.Saved) []counts.Saved {
 // All returns the watermarks that the next agent must have.
 func (k *Counts) All() (watermarks []counts.Saved) {
 	for _, c := range k.coflows.all {
-		if c.isCounted() {
-			watermarks = c.counts.AppendAll(watermarks, k.coflows.life)
-		}
+		watermarks = c.counts.AppendAll(watermarks, k.coflows.life)
 	}
 	return watermarks
 }

@@ -8,14 +8,43 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 )
 
-// A coflow may end before this host has told all of its counts. The next reports then have the rest, and the host keeps
-// them until the leader has read those reports. See finalcounts.go in package plan.
+// A coflow may end before this host has told all of its counts, and its flows may go on afterwards. Each byte must still reach
+// the ledger once, so the leader alone decides how, for both ends. Its answer to each row of an ended coflow says whether it still
+// counts the coflow, and it does not cease to while rows keep coming. See finalcounts.go in package plan.
+//
+//   - While it counts, the host tells watermarks as before, and keeps them until the log has them.
+//   - Once it does not, it ignores all watermarks, and the receiver bills the bytes to the tenant instead.
 
 // A finalCount is an ended coflow whose watermarks and acknowledgements the leader may still need.
 type finalCount struct {
-	coflow    *hostCoflow
-	toldAt    coflow.Time // of the first report that left none of them untold, or Never
-	uncounted bool        // See wire.Report.Uncounted.
+	coflow  *hostCoflow
+	toldAt  coflow.Time // of the first report that left none of them untold, or Never
+	lacking bool        // See wire.Report.Uncounted.
+}
+
+// lateBytes is what a host knows of how an ended coflow's bytes are counted.
+type lateBytes struct {
+	final     *finalCount // or nil
+	rose      bool        // A watermark has risen since the end, and since the coflow's last row.
+	uncounted bool        // The leader has said that it counts the coflow no more.
+	billed    bool        // Some have been billed since.
+	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
+
+	// It has received these since it was last known to be counted, or was last billed.
+	unbilled      coflow.Bytes
+	unbilledSince coflow.Time
+}
+
+func (l *lateBytes) receive(now coflow.Time, n coflow.Bytes) {
+	if l.unbilled == 0 {
+		l.unbilledSince = now
+	}
+	l.unbilled += n
+}
+
+// outlivesItsEnd reports whether a finished coflow's count may rise by more than the leader has been told.
+func (c *hostCoflow) outlivesItsEnd() bool {
+	return c.state.Finished() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
 }
 
 // beginFinalCount follows the news of a coflow's end, and the failure of its flows.
@@ -24,14 +53,67 @@ func (rp *reporter) beginFinalCount(c *hostCoflow, wasOpen bool) {
 	c.restored = nil
 	c.counts.Hurry()
 	rp.coflows.noteChanged(c)
-	cutShort := c.counts.InPlace() && wasOpen && c.state != coflow.Complete // The kernel may be ahead of the watermarks.
-	rp.finalCounts = append(rp.finalCounts, finalCount{c, coflow.Never, c.outlived || cutShort})
+	rp.retell(c).lacking = c.counts.InPlace() && wasOpen && !c.state.Finished() // The kernel may be ahead of the watermarks.
+}
+
+// retell has an ended coflow's counts kept until a further report is in the log.
+func (rp *reporter) retell(c *hostCoflow) *finalCount {
+	if c.late.final == nil {
+		c.late.final = &finalCount{coflow: c}
+		rp.finalCounts = append(rp.finalCounts, c.late.final)
+	}
+	c.late.final.toldAt = coflow.Never
+	return c.late.final
+}
+
+// hearIfCounted takes the leader's word on an ended coflow.
+func (rp *reporter) hearIfCounted(c *hostCoflow, counted bool) {
+	l := &c.late
+	if l.uncounted {
+		return
+	}
+	l.uncounted = !counted
+	if !counted && l.unbilled > 0 {
+		rp.tellLack(c)
+	}
+	if counted || l.unbilledSince <= rp.fullAt { // An earlier leader may have counted them by their senders' word.
+		l.unbilled = 0
+	}
+}
+
+func (rp *reporter) tellLack(c *hostCoflow) {
+	if !c.late.toldLack {
+		c.late.toldLack, rp.retell(c).lacking = true, true
+	}
+}
+
+// findOutliving comes before a report's watermarks are taken. It has the rest of each such coflow's counts go into the report.
+func (rp *reporter) findOutliving() {
+	for _, c := range rp.coflows.all {
+		if c.late.uncounted && c.late.billed {
+			rp.tellLack(c)
+		}
+		if c.outlivesItsEnd() {
+			rp.retell(c)
+			c.counts.Hurry()
+			rp.coflows.noteChanged(c)
+		}
+	}
+}
+
+// tellOutliving adds the row of an ended coflow, if it needs one. A row that must wait for its tenant's rate keeps all of that
+// tenant's counts from settling.
+func (rp *reporter) tellOutliving(now coflow.Time, r *wire.Report, c *hostCoflow) {
+	if c.outlivesItsEnd() && rp.quota.AllowsRows(c.ticket.Tenant) {
+		rp.quota.SpendRows(c.ticket.Tenant, 1)
+		c.tellRow(now, r, false)
+		c.late.rose = false
+	}
 }
 
 // tellFinalCounts comes last in the making of a report.
 func (rp *reporter) tellFinalCounts(r *wire.Report) {
-	for i := range rp.finalCounts {
-		f := &rp.finalCounts[i]
+	for _, f := range rp.finalCounts {
 		if r.Full {
 			f.toldAt = coflow.Never
 			if rp.isForgotten(f.coflow) {
@@ -40,7 +122,7 @@ func (rp *reporter) tellFinalCounts(r *wire.Report) {
 		}
 		if f.toldAt == coflow.Never && !slices.Contains(r.MoreAcks, f.coflow.ticket.Tenant) {
 			f.toldAt = r.SentAt
-			if f.uncounted {
+			if f.lacking {
 				r.Uncounted = append(r.Uncounted, f.coflow.id)
 			}
 		}
@@ -50,15 +132,19 @@ func (rp *reporter) tellFinalCounts(r *wire.Report) {
 // isForgotten reports whether nothing but its final count is left of a coflow.
 func (rp *reporter) isForgotten(c *hostCoflow) bool { return rp.coflows.byID[c.id] != c }
 
-// dropFinalCounts forgets those that the leader has read. Only leases bring more, so they do not pile up in an outage.
-// Those of a tenant that always has more to tell would, so they go once a leader has long been reading.
-func (rp *reporter) dropFinalCounts() {
-	rp.finalCounts = slices.DeleteFunc(rp.finalCounts, func(f finalCount) bool {
-		c := f.coflow
-		if rp.answeredAt < min(f.toldAt, max(c.endedAt, rp.fullAt)+counts.KeptFor) {
+// dropFinalCounts forgets those that the log has, or that the leader has read and has no use for. Only leases bring more, so they
+// do not pile up in an outage. Those of a tenant that always has more to tell would, so they go once a leader has long been saving.
+func (rp *reporter) dropFinalCounts(savedUpTo coflow.Time) {
+	rp.finalCounts = slices.DeleteFunc(rp.finalCounts, func(f *finalCount) bool {
+		c, upTo := f.coflow, savedUpTo
+		if c.late.uncounted && !f.lacking {
+			upTo = rp.answeredAt
+		}
+		if c.outlivesItsEnd() || upTo < min(f.toldAt, max(c.endedAt, c.stirredAt, rp.fullAt)+counts.KeptFor) {
 			return false
 		}
 		rp.drop(c)
+		c.late.final = nil
 		return true
 	})
 }

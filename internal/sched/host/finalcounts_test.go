@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ func (c *crowd) lead(span time.Duration, budget, rate uint32) (ended coflow.Stat
 	for end := c.now + span; c.now < end; c.run(10 * ms) {
 		for _, a := range c.hosts {
 			c.leader.Hear(c.now, a.reports...)
+			c.billed += a.billedLate()
 			a.reports = nil
 		}
 		for _, start := range c.leader.Starts() {
@@ -32,8 +34,11 @@ func (c *crowd) lead(span time.Duration, budget, rate uint32) (ended coflow.Stat
 			l.MarkBudget, l.AckRate, l.AckRates = budget, rate, nil
 			c.hosts[l.Host].Lease(c.now, l)
 		})
-		for _, p := range c.leader.Checkpoint() {
-			c.saved.Merge(p)
+		if parts := c.leader.Checkpoint(); !c.logStalls {
+			for _, p := range parts {
+				c.saved.Merge(p)
+			}
+			c.leader.Saved(c.now, c.leader.LastCheckpoint())
 		}
 	}
 	return ended
@@ -129,11 +134,7 @@ func TestAHostTellsItsLastCountsAfterACancellation(t *testing.T) {
 				c.hosts[0].reports, c.hosts[1].reports = nil, nil
 				c.lead(2*time.Second, story.budget, 0)
 				c.wantFinalCount(story.rounds, story.exact)
-				for _, a := range c.hosts {
-					if a.Counts.keeper.Len() > 0 || len(a.reporter.finalCounts) > 0 {
-						c.t.Errorf("host %d has kept the count", a.id)
-					}
-				}
+				c.wantNothingKept()
 			})
 		}
 	}
@@ -155,4 +156,107 @@ func TestACountThatBothEndsHaveLostStaysALowerBound(t *testing.T) {
 	c.leader.End(ticket.Coflow, coflow.Cancelled)
 	c.lead(2*time.Second, 0, 0)
 	c.wantFinalCount(1, false)
+}
+
+// lateFlows are those of a coflow that ends before its hosts have told of them.
+var lateFlows = map[string]coflow.FlowID{"streams": 0, "tunnels": coflow.FirstTunnelFlow}
+
+// The coflow ends in its seal's own entry. The log then takes nothing for a long time, and the leader dies.
+func TestHostsKeepAnEndedCoflowsCountsUntilTheLogHasThem(t *testing.T) {
+	for kind, firstFlow := range lateFlows {
+		t.Run(kind, func(t *testing.T) {
+			c := newLedCrowd(t, firstFlow)
+			c.lead(Heartbeat, 0, 0)
+			c.logStalls = true
+			c.write()
+			c.leader.End(ticket.Coflow, coflow.Cancelled)
+			c.lead(3*counts.KeptFor, 0, 0)
+			c.wantFinalCount(0, false)
+			c.logStalls = false
+			c.inheritEnded()
+			c.lead(3*time.Second, 0, 0)
+			c.wantFinalCount(1, false)
+			c.wantNothingKept()
+		})
+	}
+}
+
+// inheritEnded elects a leader that knows only what the log has of the coflow, which is complete.
+func (c *crowd) inheritEnded() {
+	c.logged = coflow.Complete
+	c.elect()
+	if !c.saved.Settled {
+		c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Progress: c.saved.Clone(), Inherited: true, Ended: true})
+	}
+	for _, a := range c.hosts {
+		a.LeaderChanged(c.now)
+	}
+}
+
+func (c *crowd) wantNothingKept() {
+	c.t.Helper()
+	for _, a := range c.hosts {
+		if a.Counts.keeper.Len() > 0 || len(a.reporter.finalCounts) > 0 {
+			c.t.Errorf("host %d has kept the count", a.id)
+		}
+	}
+}
+
+// The two ends hear of the end at different times, and move bytes in between.
+func TestFlowsThatOutliveTheirCoflowAreCountedOnceAndNotExactlyUntilTheyEnd(t *testing.T) {
+	for kind, firstFlow := range lateFlows {
+		for _, failsOver := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, ", with a failover: ", failsOver), func(t *testing.T) {
+				const rounds = 150
+				c := newLedCrowd(t, firstFlow)
+				c.lead(Heartbeat, 0, 0)
+				c.leader.End(ticket.Coflow, coflow.Complete)
+				for round := range rounds {
+					c.write()
+					c.lead(100*ms, 0, 0)
+					if failsOver && round == rounds/2 {
+						c.inheritEnded()
+					}
+					if c.saved.Settled {
+						t.Fatalf("its count of %d is settled while its flows run", c.saved.Service())
+					}
+				}
+				c.finish(c.flows)
+				c.lead(3*time.Second, 0, 0)
+				c.wantFinalCount(rounds, !failsOver)
+				c.wantNothingKept()
+				if c.billed != 0 {
+					t.Errorf("%d bytes are billed as well", c.billed)
+				}
+			})
+		}
+	}
+}
+
+// RG1. The hosts know of the end or have never heard of the coflow, so the first bytes move before the leader's answer.
+func TestARetryAfterACountHasSettledIsBilledOnce(t *testing.T) {
+	for name, restarts := range map[string][]coflow.Host{"both know": nil, "the sender knows": {1}, "the receiver knows": {0}, "neither knows": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := newLedCrowd(t, 0)
+			c.write()
+			c.finish(c.flows)
+			c.leader.End(ticket.Coflow, coflow.Complete)
+			c.lead(3*time.Second, 0, 0)
+			c.wantFinalCount(1, true)
+			for _, h := range restarts {
+				c.breakLink(0, 1)
+				c.hosts[h].incarnation++
+				c.hosts[h].start()
+			}
+			c.lead(time.Second, 0, 0)
+			c.flow(retry, 0, 1, coflow.MB, coflow.MB)
+			c.lead(time.Second, 0, 0)
+			c.finish(nil)
+			c.lead(3*time.Second, 0, 0)
+			if c.wantEnd(1, retry, nil); c.billed != coflow.MB || c.saved.Service() != crowdFlows*crowdBytes || !c.saved.Outrun {
+				t.Errorf("%d bytes are billed, and the log has %+v", c.billed, c.saved)
+			}
+			c.wantNothingKept()
+		})
+	}
 }

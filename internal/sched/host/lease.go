@@ -55,8 +55,11 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 		}
 	}
 	for _, e := range l.Ended {
-		if c := h.Coflows.byID[e.Coflow]; c != nil && !c.state.Ended() && e.State.Ended() {
-			h.endCoflow(now, c, e.State)
+		if c := h.Coflows.byID[e.Coflow]; c != nil && e.State.Ended() {
+			if !c.state.Ended() {
+				h.endCoflow(now, c, e.State)
+			}
+			h.reporter.hearIfCounted(c, e.Counted)
 		}
 	}
 }

@@ -136,8 +136,8 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	pc.Largest = max(pc.Largest, f.offset)
 	p.moved += n
-	if f.side == coflow.Ingress && !f.coflow.isCounted() && !f.Key.Coflow.Inferred() { // See Host.Bill.
-		f.coflow.untold += n
+	if f.side == coflow.Ingress && !f.Key.Coflow.Inferred() { // See Host.Bill.
+		f.coflow.late.receive(now, n)
 	}
 	if f.crossesUplink() {
 		p.crossed += n

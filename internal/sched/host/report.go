@@ -25,7 +25,7 @@ type reporter struct {
 	sharedAt coflow.Time // when shares were last reported
 
 	quota       quota.Buckets
-	finalCounts []finalCount
+	finalCounts []*finalCount
 	answeredAt  coflow.Time // A leader has read all reports up to the one that was made then.
 	savesLateAt coflow.Time // when a leader last said that it had not saved them all
 	sweptAt     coflow.Time // answeredAt, when counts were last forgotten
@@ -53,6 +53,7 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	if r.Full {
 		rp.repeatAll(now)
 	}
+	rp.findOutliving()
 	moreCounts := rp.takeCounts(r, withCounts)
 	rp.takeRows(now, r, withCounts)
 	r.Bursts = rp.coflows.takeBursts(withCounts)
@@ -130,7 +131,7 @@ func (rp *reporter) hear(now coflow.Time, l *wire.Lease, previous wire.Fence) {
 	}
 	if !l.Resync && !rp.full {
 		rp.answeredAt = l.Answers
-		rp.dropFinalCounts()
+		rp.dropFinalCounts(l.SavedUpTo)
 	}
 	rp.usage.Hear(l)
 	if l.KeepMarks {

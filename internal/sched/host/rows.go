@@ -42,6 +42,7 @@ func (rp *reporter) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 		switch tenant := c.ticket.Tenant; {
 		case c.id.Standing():
 		case c.state.Ended():
+			rp.tellOutliving(now, r, c)
 			c.tellLastRow(now, r)
 			r.Marks = rp.counts.keeper.AppendSums(r.Marks, &c.counts, r.Full, true)
 		case paced && !rp.quota.AllowsRows(tenant):

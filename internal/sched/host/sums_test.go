@@ -22,6 +22,10 @@ const (
 // A crowd has host 0 send host 1 more flows than their budget for marks. A leader hears both.
 type crowd struct {
 	*testNet
+	billed    coflow.Bytes // after the coflow's end, in the reports that lead has taken
+	terms     uint64
+	logged    coflow.State // the coflow's, once a later leader is to know that it has ended
+	logStalls bool         // No checkpoint of lead is saved.
 	leader    *plan.Planner
 	saved     plan.Progress
 	turnover  plan.Turnover
@@ -73,7 +77,8 @@ func (c *crowd) open(firstFlow coflow.FlowID) {
 }
 
 func (c *crowd) elect() {
-	c.leader = plan.New(c.now, plan.Config{Term: 3})
+	c.terms++
+	c.leader = plan.New(c.now, plan.Config{Term: 2 + c.terms, StateOf: func(coflow.ID) coflow.State { return c.logged }})
 	c.leader.Configure(c.now, plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{0: port, 1: port}})
 	for _, a := range c.hosts { // A host gets no lease until some start of it is in the log.
 		c.turnover++

@@ -34,7 +34,6 @@ type Progress struct {
 	FoldedBytes coflow.Bytes
 	Sinks       []SinkBytes  // After a Merge, they are sorted.
 	WithSums    coflow.Bytes // the attained service, if the sinks' sums have made it more than the watermarks come to
-	Exact       bool         // The coflow has ended, and its count lacks nothing. See finalcounts.go.
 	Busiest     coflow.Bytes // the most through one port
 	Width       uint32       // how many hosts have reported the coflow to one leader
 	Counts      []Count      // sorted by host and then by incarnation
@@ -42,6 +41,11 @@ type Progress struct {
 	Retries     []Retry          // sorted by flow
 	Tallies     []verdict.Record // sorted by host
 	Idle        Idleness
+
+	// These are only for a coflow that has ended. See finalcounts.go.
+	Settled bool // The log need keep its watermarks no longer.
+	Exact   bool // Its count lacks nothing.
+	Outrun  bool // It has moved more bytes after all, which its count lacks.
 }
 
 // A Count is what one incarnation of one agent had received. Leaders saved these in place of watermarks up to protocol 8.
@@ -187,10 +191,10 @@ func (p *Planner) checkpoint(shardsToSave int, b *CheckpointBuffer) []Progress {
 				next++
 			}
 		}
-		b.sinks[part] = sinks
 		for i := len(final) * part / parts; i < len(final)*(part+1)/parts; i++ {
-			saved[len(active)+i] = Progress{Coflow: final[i].coflow, WithSums: final[i].saved, Exact: final[i].exact}
+			final[i].save(&saved[len(active)+i], &sinks)
 		}
+		b.sinks[part] = sinks
 	})
 	return saved
 }

@@ -133,7 +133,7 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 		s.finalCounts.announce(now, c.ticket.Coflow)
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
-			u.ended = c.ended
+			u.ended, u.counted = c.ended, true
 			u.coflowsDelta = -1
 			if hc.held || !c.ended.Finished() && hc.open() > 0 { // The host must stop taking tunnels, or abort its flows.
 				u.urgency = atOnce

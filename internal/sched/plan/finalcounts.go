@@ -1,35 +1,58 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// No count delays an ending, so a coflow's last watermarks may come after its end. The planner goes on adding them up, and
-// checkpoints carry the rise. The count is exact once every host has told all that it has, since any of them may have
-// carried an attempt that nobody else knows of. See journal/decisions/a-count-rises-after-the-end.md.
+// No count delays an ending, and flows may outlive one, so a coflow's last watermarks come after its end. The planner goes on adding
+// them up, and checkpoints carry the rise. Only the watermarks tell new bytes from those that are counted already, so they must
+// outlive the leader until the count is settled: until every host that was in contact during the coflow has told all that it has.
+//
+// The log keeps those that it had at the end. Hosts keep the others until a lease says that the log has the settled count or,
+// if that takes over settleWithin, the watermarks themselves.
+//
+// A count is exact once every host has told all, since any of them may have carried an attempt that nobody else knows of.
+// See journal/decisions/a-count-rises-after-the-end.md and journal/decisions/a-count-settles.md.
 
-// finalCountPatience is how long after its end a coflow's count may become exact. It is then one of the lateCounts.
-const finalCountPatience = 10 * time.Second
+const (
+	// settleWithin is longer than a count takes to settle while all hosts report.
+	settleWithin = time.Second
+	// finalCountPatience is how long after its last row a coflow's count may become exact. It is then one of the lateCounts.
+	finalCountPatience = 10 * time.Second
+)
 
 // A finalCount is what is kept of a coflow between its end and its exact count.
 type finalCount struct {
-	coflow              coflow.ID
-	tenant              coflow.Tenant
-	birth               Turnover // See Admission.Turnover.
-	marks               marks
-	saved               coflow.Bytes // as of the last checkpoint since the end, or else the ending
-	exact               bool
-	lateSize            int  // what it takes among the lateCounts, or 0 before it is one
-	risen               bool // It is in their list of that name.
-	admittedAt, endedAt coflow.Time
+	coflow                 coflow.ID
+	tenant                 coflow.Tenant
+	birth                  Turnover // See Admission.Turnover.
+	marks                  marks
+	saved                  coflow.Bytes // as of the last checkpoint since the end, or else the ending
+	busiest                coflow.Bytes // as of the end
+	settled, exact, outrun bool         // See Progress.
+	savesMarks             bool         // It has taken too long to settle.
+	lateSize               int          // what it takes among the lateCounts, or 0 before it is one
+	risen                  bool         // It is in their list of that name.
+	changed                bool         // It is in the list of that name.
+	beganAt, endedAt       coflow.Time  // The first is 0 if its flows may be older than the term.
 	// lastRowAt is endedAt, or when a host last reported the coflow. Any later lease tells its host of the end.
 	lastRowAt coflow.Time
 }
 
-// size is in bytes. Nothing is folded after the end.
+// save overwrites a Progress. The list of sinks is appended to store.
+func (c *finalCount) save(to *Progress, store *[]SinkBytes) {
+	*to = Progress{Coflow: c.coflow, Busiest: max(c.busiest, c.marks.busiestSink()), Settled: c.settled, Exact: c.exact, Outrun: c.outrun}
+	if c.savesMarks && !c.settled {
+		c.marks.save(to, store)
+	}
+	to.WithSums, c.changed = c.saved, false
+}
+
+// size is in bytes.
 func (c *finalCount) size() int { return c.marks.memory() + c.marks.folding*markSize }
 
 // finalCounts are those of one coflow shard.
@@ -39,20 +62,46 @@ type finalCounts struct {
 	changed []*finalCount // for the checkpoint that is being made
 	memory  int           // that they took when they were last saved
 	late    lateCounts
+	outrun  map[coflow.ID]bool // Their counts are gone, and may pass for exact.
+	// The checkpoints that have been taken have all that was told before unsavedSince, or its sum if that is settled.
+	unsavedSince coflow.Time
+}
+
+// noteChange puts a count into the checkpoint that is being made.
+func (f *finalCounts) noteChange(c *finalCount) {
+	c.saved = max(c.saved, c.marks.withSums())
+	if !c.changed {
+		c.changed = true
+		f.changed = append(f.changed, c)
+	}
+}
+
+func (c *finalCount) hasNews() bool {
+	return c.marks.withSums() > c.saved || c.savesMarks && !c.settled && c.marks.hasUnsaved()
 }
 
 // add takes a coflow whose end is durable. The next Plan gives it a time.
 func (f *finalCounts) add(c *activeCoflow) {
 	count := &finalCount{
-		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.turnover, marks: c.marks,
-		admittedAt: c.admittedAt, endedAt: coflow.Never, lastRowAt: coflow.Never,
+		coflow: c.ticket.Coflow, tenant: c.ticket.Tenant, birth: c.turnover, marks: c.marks, busiest: c.busiest,
+		endedAt: coflow.Never, lastRowAt: coflow.Never,
+	}
+	if !c.inherited {
+		count.beganAt = c.admittedAt
 	}
 	if c.ending != nil && c.ending.State == c.ended {
 		count.saved = c.proposedService
 	}
 	count.marks.lacking = count.marks.lacking || c.revived
 	f.index(count)
-	f.all = append(f.all, count)
+}
+
+// inherit takes a coflow that has ended under an earlier leader. That one may have known that the count lacks bytes.
+func (f *finalCounts) inherit(now coflow.Time, a *Admission) {
+	count := &finalCount{coflow: a.Ticket.Coflow, tenant: a.Ticket.Tenant, saved: a.Progress.Service(), endedAt: now, lastRowAt: now}
+	count.marks.restore(a.Progress)
+	count.marks.lacking = true
+	f.index(count)
 }
 
 func (f *finalCounts) index(count *finalCount) {
@@ -60,14 +109,17 @@ func (f *finalCounts) index(count *finalCount) {
 		f.byID = map[coflow.ID]*finalCount{}
 	}
 	f.byID[count.coflow] = count
+	f.all = append(f.all, count)
 }
 
-// announce notes that some host is about to be told of a coflow's end.
-func (f *finalCounts) announce(now coflow.Time, id coflow.ID) {
-	if count := f.byID[id]; count != nil {
+// announce notes that some host is about to be told of a coflow's end, and reports whether the coflow is still counted.
+func (f *finalCounts) announce(now coflow.Time, id coflow.ID) bool {
+	count := f.byID[id]
+	if count != nil {
 		count.endedAt = min(count.endedAt, now)
 		count.lastRowAt = now
 	}
+	return count != nil
 }
 
 // marksOf returns those of an active coflow, or of one whose final count may rise, or else nil.
@@ -81,25 +133,18 @@ func (s *coflowShard) marksOf(id coflow.ID) *marks {
 	return nil
 }
 
-// noteUncounted takes a host's word that it has stopped counting some coflows while their bytes still moved.
+// noteUncounted takes a host's word that some coflows' counts may lack bytes. Each shard is given all of them.
 func (s *coflowShard) noteUncounted(ids []coflow.ID) {
 	for _, id := range ids {
 		if m := s.marksOf(id); m != nil {
 			m.lacking = true
+		} else if f := &s.finalCounts; s.planner.coflowShardOf(id) == s && s.stateOf(id).Ended() && s.stateOf(id) != coflow.Forgotten {
+			if f.outrun == nil {
+				f.outrun = map[coflow.ID]bool{}
+			}
+			f.outrun[id] = true
 		}
 	}
-}
-
-// allHeardSince returns a time after which every host has made a report that the planner has, with all earlier ones.
-func (p *Planner) allHeardSince() coflow.Time {
-	since := coflow.Never
-	for _, h := range p.sortedHosts {
-		if !h.synced {
-			return 0
-		}
-		since = min(since, h.freshAt)
-	}
-	return since
 }
 
 // hasUntoldCounts reports whether any host's last report has left out some of a tenant's acknowledgements, watermarks or rows.
@@ -112,16 +157,25 @@ const manyFinalCounts = 256
 
 // countFacts are what the shards must know of the whole cluster to review their final counts.
 type countFacts struct {
-	heardSince coflow.Time
-	turnover   Turnover
-	lastLeft   coflow.Time    // when the last of the hosts that are now absent became so
-	room       [maxShards]int // All tenants' final counts together may take tenantMemory. This is what the shards before each leave.
+	// After these times every host, and every host in contact, has made a report that the planner has with all earlier ones.
+	allHeardSince, presentHeardSince coflow.Time
+
+	turnover Turnover
+	lastLeft coflow.Time    // when the last of the hosts that are now absent became so
+	room     [maxShards]int // All tenants' final counts together may take tenantMemory. This is what the shards before each leave.
 }
 
 func (p *Planner) countFacts() *countFacts {
-	facts := &countFacts{heardSince: p.allHeardSince(), turnover: p.lastTurnover()}
+	facts := &countFacts{allHeardSince: coflow.Never, presentHeardSince: coflow.Never, turnover: p.lastTurnover()}
 	for _, h := range p.sortedHosts {
-		if !h.isHeard(p.plannedAt) {
+		since := h.freshAt
+		if !h.synced {
+			since = 0
+		}
+		facts.allHeardSince = min(facts.allHeardSince, since)
+		if h.isHeard(p.plannedAt) {
+			facts.presentHeardSince = min(facts.presentHeardSince, since)
+		} else if h.recorded.Number != 0 {
 			facts.lastLeft = max(facts.lastLeft, h.heardAt+absentAfter)
 		}
 	}
@@ -133,32 +187,76 @@ func (p *Planner) countFacts() *countFacts {
 	return facts
 }
 
-func (p *Planner) isAllTold(c *finalCount, facts *countFacts) bool {
-	return facts.heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
+// isToldBy reports whether some hosts have told all that they have of a count, if they have all been heard since some time.
+func (p *Planner) isToldBy(heardSince coflow.Time, c *finalCount) bool {
+	return heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
 }
 
-// reviewFinalCounts lists the counts that have risen or become exact, and forgets those that will not change again.
+// reviewFinalCounts lists the counts that have changed, and forgets those that will not change again.
 func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 	p, f := s.planner, &s.finalCounts
 	s.reviewLateCounts(facts)
-	f.memory = 0
+	for _, id := range slices.Sorted(maps.Keys(f.outrun)) {
+		f.noteChange(&finalCount{coflow: id, outrun: true})
+	}
+	f.outrun, f.memory, f.unsavedSince = nil, 0, p.plannedAt
 	f.all = slices.DeleteFunc(f.all, func(c *finalCount) bool {
 		size := c.size()
-		givenUp := p.plannedAt-c.endedAt >= finalCountPatience || size > max(room-f.memory, smallCoflow)
+		givenUp := p.plannedAt-c.lastRowAt >= finalCountPatience || size > max(room-f.memory, smallCoflow)
 		if !givenUp {
 			f.memory += size
 		}
-		allTold := p.isAllTold(c, facts)
-		exact := allTold && !givenUp && !c.marks.lacking && facts.turnover <= c.birth // What a former agent had yet to tell is lost.
-		if service := c.marks.withSums(); service > c.saved || exact {
-			c.saved, c.exact = service, exact
-			f.changed = append(f.changed, c)
+		allTold, hostHasLeft := p.isToldBy(facts.allHeardSince, c), c.beganAt < facts.lastLeft
+		settles := !c.settled && (allTold || !hostHasLeft && p.isToldBy(facts.presentHeardSince, c))
+		c.settled = c.settled || settles
+		c.exact = allTold && !givenUp && !c.marks.lacking && facts.turnover <= c.birth // What a former agent had yet to tell is lost.
+		c.savesMarks = c.savesMarks || givenUp || p.plannedAt-c.endedAt >= settleWithin
+		if settles || c.exact || c.hasNews() {
+			f.noteChange(c)
+		}
+		if !c.settled && !c.savesMarks {
+			f.unsavedSince = min(f.unsavedSince, c.endedAt)
 		}
 		if allTold {
 			delete(f.byID, c.coflow)
 		} else if givenUp {
-			f.late.add(c, c.admittedAt < facts.lastLeft)
+			f.late.add(c)
 		}
 		return allTold || givenUp
 	})
+}
+
+// finalSaves follows the final counts into the log.
+type finalSaves struct {
+	upTo coflow.Time // The log has what was told of ended coflows before then.
+	// It will have that up to next once it has the checkpoint nextWith.
+	next     coflow.Time
+	nextWith CheckpointNumber
+}
+
+func (p *Planner) followFinalSaves() {
+	if f := &p.finalSaves; p.savedUpTo >= f.nextWith {
+		*f = finalSaves{upTo: f.next, next: coflow.Never, nextWith: p.LastCheckpoint()}
+		for _, s := range p.coflowShards {
+			f.next = min(f.next, s.finalCounts.unsavedSince)
+		}
+	}
+}
+
+// savedReports turns finalSaves into times on one agent's clock.
+type savedReports struct {
+	upTo             coflow.Time
+	next, nextCameAt coflow.Time // of a later report, or 0
+}
+
+// savedUpTo returns a lease's SavedUpTo, if the log has what came before some time.
+func (h *host) savedUpTo(cameBefore coflow.Time) coflow.Time {
+	s := &h.saved
+	if s.nextCameAt < cameBefore {
+		*s = savedReports{upTo: max(s.upTo, s.next)}
+	}
+	if s.next == 0 && h.synced {
+		s.next, s.nextCameAt = h.answers, h.heardAt
+	}
+	return s.upTo
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const exact, lowerBound = true, false
@@ -187,26 +186,74 @@ func TestLateCountsAreBoundedAndTheLikelyOnesStay(t *testing.T) {
 	l.wantFinalCount(flowSize+40, lowerBound)
 }
 
+// inheritFinalCount makes the next leader from what the log has. As in the registry, the ending's sum is only a floor.
+func (l *term) inheritFinalCount() *term {
+	l.t.Helper()
+	if l.saved.Settled {
+		l.t.Fatal("the log has dropped the watermarks")
+	}
+	next := newTerm(l.t, Progress{})
+	next.End(1, coflow.Complete)
+	next.pass(Period)
+	next.coflowShardOf(1).finalCounts, next.saved = finalCounts{}, l.saved
+	next.Admit(next.now, Admission{Ticket: coflow.Ticket{Coflow: 1}, Progress: l.saved.Clone(), Inherited: true, Ended: true})
+	return next
+}
+
 // returnAfterAFailover has host 1 tell a new leader of some attempts at a coflow that has completed under the last.
 func returnAfterAFailover(t *testing.T, attempts ...wire.Report) {
 	l := newTerm(t, Progress{})
 	l.report(2, delivered(0, 2))
 	l.completeAtOnce()
-	l.coflowShardOf(1).finalCounts = finalCounts{} // The log has only the sum.
-	l.config.StateOf = func(coflow.ID) coflow.State { return coflow.Complete }
+	for range 2 {
+		l.beat(2*finalCountPatience, 0, 2)
+		l = l.inheritFinalCount()
+	}
 	for _, r := range attempts {
 		l.report(1, r)
 	}
 	l.beat(time.Second, 0, 1, 2)
 	l.wantFinalCount(flowSize+40, lowerBound)
+	if !l.saved.Settled {
+		t.Error("all hosts have been heard, and the log still keeps the watermarks")
+	}
 }
 
 func TestANewLeaderRaisesAFinalCountToWhatAReturningHostKnows(t *testing.T) {
 	returnAfterAFailover(t, moved(0, 2, flowSize, 0), moved(1, 1, 40, 0))
 }
 
+// N110
 func TestANewLeaderAddsWhatOnlyAReturningHostKnowsToAFinalCount(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "N110", Symptom: "the count is"}) {
-		returnAfterAFailover(t, moved(1, 1, 40, 0))
+	returnAfterAFailover(t, moved(1, 1, 40, 0))
+}
+
+func TestAHostThatLeftBeforeACoflowBeganKeepsNothingOfItInTheLog(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.beat(2*absentAfter, 0, 2)
+	l.activeCoflow(1).admittedAt = l.now
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	l.beat(time.Second, 0, 2)
+	if l.wantFinalCount(flowSize, lowerBound); !l.saved.Settled || len(l.saved.Folded) > 0 {
+		t.Errorf("the log has %+v", l.saved)
+	}
+}
+
+// RG1
+func TestBytesAfterAnExactCountTakeItsExactnessBackAndAreNotAdded(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.report(2, delivered(0, 2))
+	l.completeAtOnce()
+	l.beat(time.Second, 0, 1, 2)
+	l.wantFinalCount(flowSize, exact)
+	l.report(1, moved(1, 1, 10*flowSize, 1))
+	if told := l.leases[1].Ended; len(told) != 1 || told[0].Counted {
+		t.Errorf("its receiver is told %+v", told)
+	}
+	l.report(1, wire.Report{Uncounted: []coflow.ID{1}})
+	l.beat(time.Second, 0, 1, 2)
+	if l.saved.Service() != flowSize || !l.saved.Outrun {
+		t.Errorf("the log has %+v", l.saved)
 	}
 }

@@ -80,6 +80,7 @@ type host struct {
 
 	awaitedAcks awaitedAcks
 	first       firstReport
+	saved       savedReports
 }
 
 func (h *host) portRate() coflow.Rate { return cmp.Or(h.capacity, h.configured) }
@@ -110,6 +111,7 @@ type update struct {
 	terms        unsentTerms // Its id is always set, and the rest only if there are new terms.
 	seal         *coflow.Seal
 	ended        coflow.State
+	counted      bool // See wire.Ended.
 	coflowsDelta int8 // the change in the number of coflows on the host
 	urgency      urgency
 }
@@ -166,7 +168,7 @@ func (u *update) apply() {
 	}
 	if u.ended.Ended() {
 		h.sealed = slices.DeleteFunc(h.sealed, func(s unsentSeal) bool { return s.coflow == id })
-		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended})
+		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended, Counted: u.counted})
 	}
 	h.coflows += int32(u.coflowsDelta)
 }
@@ -225,6 +227,7 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		AckRates:    p.ackRates(h),
 		MarkBudget:  p.markBudget(),
 		KeepMarks:   p.hasOldEarlyReports,
+		SavedUpTo:   h.savedUpTo(p.finalSaves.upTo),
 		Start:       uint32(h.start()),
 		Settings:    p.rules.Settings.On(h.mode),
 		Capacity:    h.portRate(),

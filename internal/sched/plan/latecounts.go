@@ -18,17 +18,17 @@ const (
 
 // lateCounts are the final counts that wait for absent hosts. They cost no time until one rises.
 type lateCounts struct {
-	// Both are in the order of the ends. The likely ones had begun by the time that some host left, and are forgotten last.
-	likely, others []*finalCount
-	risen          []*finalCount
-	memory         int
+	// Both are in the order of the ends. The settled ones began after the absent hosts had left, and are forgotten first.
+	unsettled, settled []*finalCount
+	risen              []*finalCount
+	memory             int
 }
 
-func (l *lateCounts) add(c *finalCount, likely bool) {
-	if likely {
-		l.likely = append(l.likely, c)
+func (l *lateCounts) add(c *finalCount) {
+	if c.settled {
+		l.settled = append(l.settled, c)
 	} else {
-		l.others = append(l.others, c)
+		l.unsettled = append(l.unsettled, c)
 	}
 	l.weigh(c)
 }
@@ -39,21 +39,13 @@ func (l *lateCounts) weigh(c *finalCount) {
 	c.lateSize = size
 }
 
-// raiseFinalCount takes a watermark of a coflow that is not active, and reports whether that has ended. If the coflow's other
-// watermarks are gone, those that come from now on are added up afresh, and the log keeps the higher sum.
+// raiseFinalCount takes a watermark of a coflow that is not active, and reports whether that has ended. Once the coflow's other
+// watermarks are gone it is ignored, and its receiver bills the bytes instead. See wire.Ended.
 func (s *coflowShard) raiseFinalCount(id coflow.ID, markIn func(*marks) wire.Watermark) bool {
 	f := &s.finalCounts
 	c := f.byID[id]
 	if c == nil {
-		if s.early[id] != nil {
-			return false
-		}
-		if state := s.stateOf(id); !state.Ended() || state == coflow.Forgotten {
-			return state.Ended()
-		}
-		c = &finalCount{coflow: id, lastRowAt: s.planner.plannedAt}
-		f.index(c)
-		f.late.add(c, false)
+		return s.early[id] == nil && s.stateOf(id).Ended()
 	}
 	if c.marks.raise(markIn(&c.marks)) && c.lateSize > 0 && !c.risen {
 		c.risen = true
@@ -68,17 +60,21 @@ func (s *coflowShard) reviewLateCounts(facts *countFacts) {
 	for _, c := range l.risen {
 		c.risen = false
 		l.weigh(c)
-		if service := c.marks.withSums(); service > c.saved {
-			c.saved = service
-			f.changed = append(f.changed, c)
+		if c.hasNews() {
+			f.noteChange(c)
 		}
 	}
 	l.risen = emptied(l.risen)
 	room := p.config.tenantMemory / lateShare / len(p.coflowShards)
-	for _, queue := range []*[]*finalCount{&l.others, &l.likely} {
-		for len(*queue) > 0 && (l.memory > room || p.isAllTold((*queue)[0], facts)) {
-			l.memory -= (*queue)[0].lateSize
-			delete(f.byID, (*queue)[0].coflow)
+	for _, queue := range []*[]*finalCount{&l.settled, &l.unsettled} {
+		for len(*queue) > 0 && (l.memory > room || p.isToldBy(facts.allHeardSince, (*queue)[0])) {
+			c := (*queue)[0]
+			if !c.settled {
+				c.settled = true
+				f.noteChange(c)
+			}
+			l.memory -= c.lateSize
+			delete(f.byID, c.coflow)
 			(*queue)[0], *queue = nil, (*queue)[1:]
 		}
 	}

@@ -224,6 +224,16 @@ func (m *marks) foldAtOnce(heard wire.Watermark) bool {
 	return true
 }
 
+func (m *marks) hasUnsaved() bool { return len(m.unsaved)+m.unsavedSinks > 0 }
+
+// busiestSink is the most that one agent is known to have received.
+func (m *marks) busiestSink() (most coflow.Bytes) {
+	for i := range m.sinks.slots {
+		most = max(most, m.sinks.slots[i].marked, m.sinks.slots[i].Sum)
+	}
+	return most
+}
+
 // save puts the watermarks that have risen since the last call into a checkpoint, and folds those that are final.
 // The list of sinks is appended to store.
 func (m *marks) save(to *Progress, store *[]SinkBytes) {

@@ -25,7 +25,7 @@ func sameFlows(a, b coflow.FlowSet) bool {
 // Merge folds in a checkpoint. Order and repetition do not matter. It changes lists in place: see Clone.
 func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(&more, p.mergeFlows(&more))
-	p.Exact = p.Exact || more.Exact
+	p.Settled, p.Exact, p.Outrun = p.Settled || more.Settled, p.Exact || more.Exact, p.Outrun || more.Outrun
 	p.Busiest = max(p.Busiest, more.Busiest)
 	p.Width = max(p.Width, more.Width)
 	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.

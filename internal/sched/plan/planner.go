@@ -67,7 +67,8 @@ type Planner struct {
 	newMissing         []coflow.Host // those of which no round of leases has told yet
 	nextMissing        coflow.Time
 	housekeepingRounds uint64
-	checkpoints        uint64           // how many times a shard has been saved
+	checkpoints        uint64 // how many times a shard has been saved
+	finalSaves         finalSaves
 	savedUpTo          CheckpointNumber // See Saved.
 	hasOldEarlyReports bool
 }

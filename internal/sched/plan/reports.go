@@ -133,9 +133,8 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 		s.keepEarlyRow(*r)
 		return
 	}
-	s.finalCounts.announce(now, r.reported.Coflow)
 	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
-	u.ended = state
+	u.ended, u.counted = state, s.finalCounts.announce(now, r.reported.Coflow)
 	if r.reported.Held || !state.Finished() {
 		u.urgency = urgent
 	}
@@ -285,6 +284,7 @@ func (s *hostShard) beginSession(now coflow.Time, h *host, incarnation uint64) {
 	h.incarnation = incarnation
 	h.seq = 0
 	h.synced = false
+	h.saved = savedReports{}
 	s.proposeStart(h)
 }
 

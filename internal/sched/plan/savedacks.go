@@ -43,6 +43,7 @@ func (a awaitedAcks) following(r *wire.Report) awaitedAcks {
 // Saved says that the log has all checkpoints up to one. It must be called at least as often as Checkpoint.
 func (p *Planner) Saved(now coflow.Time, upTo CheckpointNumber) {
 	p.savedUpTo = upTo
+	p.followFinalSaves()
 	for _, h := range p.sortedHosts {
 		for key, taken := range h.awaitedAcks {
 			if taken == noCheckpoint {

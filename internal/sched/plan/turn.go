@@ -73,6 +73,8 @@ func (s *coflowShard) applyChanges(now coflow.Time) {
 		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
 			c.turnover, c.idle = max(c.turnover, change.Admission.Turnover), change.Admission.Idle
 			c.ticket.Width, c.expected = change.Admission.Ticket.Width, change.Admission.Expected
+		case change.Kind == Admit && change.Admission.Ended:
+			s.finalCounts.inherit(now, change.Admission)
 		case change.Kind == Admit:
 			change.changed = s.admit(now, change.Admission)
 		case c == nil:

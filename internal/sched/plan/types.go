@@ -62,6 +62,8 @@ type Admission struct {
 	Progress Progress      // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
+	// Ended says that only its count is left, which an earlier leader has not settled. See finalcounts.go.
+	Ended bool
 	// Turnover is what the log had reached before the coflow could have had a ticket, or 0 if that is not known.
 	Turnover Turnover
 	// Revived says that the cluster has since lost history. The coflow may have had more bytes and callers in that.

@@ -1681,7 +1681,11 @@ type Progress struct {
 	// The coflow has ended, and its count lacks nothing.
 	Exact bool `protobuf:"varint,36,opt,name=exact" json:"exact,omitempty"`
 	// How many hosts have reported the coflow.
-	Width         uint32 `protobuf:"varint,37,opt,name=width" json:"width,omitempty"`
+	Width uint32 `protobuf:"varint,37,opt,name=width" json:"width,omitempty"`
+	// The coflow has ended, and its marks need be kept no longer.
+	Settled bool `protobuf:"varint,38,opt,name=settled" json:"settled,omitempty"`
+	// The coflow has moved bytes after its count was settled, which is therefore not exact.
+	Outrun        bool `protobuf:"varint,39,opt,name=outrun" json:"outrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1830,20 @@ func (x *Progress) GetWidth() uint32 {
 		return x.Width
 	}
 	return 0
+}
+
+func (x *Progress) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Progress) GetOutrun() bool {
+	if x != nil {
+		return x.Outrun
+	}
+	return false
 }
 
 type Tally struct {
@@ -3517,11 +3535,13 @@ type Registry struct {
 	IntactFrom uint64       `protobuf:"varint,21,opt,name=intact_from,json=intactFrom" json:"intact_from,omitempty"`
 	Departures []*Departure `protobuf:"bytes,22,rep,name=departures" json:"departures,omitempty"`
 	// Each tenant's are in the order in which they last ran.
-	Jobs          []*PastRuns  `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
-	Usage         []*Usage     `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
-	Archives      []*Archive   `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
-	UsedBatches   []*UsedBatch `protobuf:"bytes,62,rep,name=used_batches,json=usedBatches" json:"used_batches,omitempty"`
-	Absent        *Absent      `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
+	Jobs        []*PastRuns  `protobuf:"bytes,40,rep,name=jobs" json:"jobs,omitempty"`
+	Usage       []*Usage     `protobuf:"bytes,60,rep,name=usage" json:"usage,omitempty"`
+	Archives    []*Archive   `protobuf:"bytes,61,rep,name=archives" json:"archives,omitempty"`
+	UsedBatches []*UsedBatch `protobuf:"bytes,62,rep,name=used_batches,json=usedBatches" json:"used_batches,omitempty"`
+	Absent      *Absent      `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
+	// Ended coflows whose counts may still rise. Their unfinished parts have only their progress.
+	Unsettled     []*Coflow `protobuf:"bytes,71,rep,name=unsettled" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3678,6 +3698,13 @@ func (x *Registry) GetUsedBatches() []*UsedBatch {
 func (x *Registry) GetAbsent() *Absent {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *Registry) GetUnsettled() []*Coflow {
+	if x != nil {
+		return x.Unsettled
 	}
 	return nil
 }
@@ -4388,7 +4415,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x128\n" +
 	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\fR\x06packed\"\xed\x03\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\"\x9f\x04\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -4406,7 +4433,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05sinks\x18\" \x03(\x04R\x05sinks\x12\x1b\n" +
 	"\twith_sums\x18# \x01(\x03R\bwithSums\x12\x14\n" +
 	"\x05exact\x18$ \x01(\bR\x05exact\x12\x14\n" +
-	"\x05width\x18% \x01(\rR\x05widthJ\x04\b\x0f\x10\x10\"s\n" +
+	"\x05width\x18% \x01(\rR\x05width\x12\x18\n" +
+	"\asettled\x18& \x01(\bR\asettled\x12\x16\n" +
+	"\x06outrun\x18' \x01(\bR\x06outrunJ\x04\b\x0f\x10\x10\"s\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
@@ -4541,7 +4570,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xea\x06\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xa6\a\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -4565,7 +4594,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05usage\x18< \x03(\v2\x1b.shufflefair.store.v1.UsageR\x05usage\x129\n" +
 	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchives\x12B\n" +
 	"\fused_batches\x18> \x03(\v2\x1f.shufflefair.store.v1.UsedBatchR\vusedBatches\x124\n" +
-	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absentJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
+	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absent\x12:\n" +
+	"\tunsettled\x18G \x03(\v2\x1c.shufflefair.store.v1.CoflowR\tunsettledJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
 	"\aArchive\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\"W\n" +
@@ -4752,17 +4782,18 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	46, // 55: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
 	3,  // 56: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
 	23, // 57: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
-	49, // 58: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	15, // 59: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	20, // 60: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	9,  // 61: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	51, // 62: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	50, // 63: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	48, // 58: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
+	49, // 59: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	15, // 60: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	20, // 61: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	9,  // 62: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	51, // 63: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	50, // 64: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }

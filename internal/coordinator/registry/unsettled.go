@@ -1,0 +1,100 @@
+package registry
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// A coflow's count goes on rising after its end, until a checkpoint says that it is settled. Meanwhile the registry keeps a second
+// record of it with its watermarks, so that any leader can add late bytes to the count and the ledger exactly once. That record
+// also outlasts the first, since a host may stay away for longer than RetainFor. See package plan's finalcounts.go.
+
+// maxUnsettled is more than a leader keeps, so it matters only while its planner is stalled. Further counts rise only under that leader.
+const maxUnsettled = 1 << 18
+
+// keepUnsettled takes over the record of a coflow that has just ended.
+func (r *Registry) keepUnsettled(c *record, was *liveState) {
+	if c.LowerBound && !r.hasOlderEndings() && len(r.unsettled) < maxUnsettled {
+		*was = liveState{progress: was.progress}
+		c.live, r.unsettled[c.ID] = was, c
+	}
+}
+
+// IsSettled reports whether no host that was in contact during an ended coflow can still add to its count.
+func (r *Registry) IsSettled(id coflow.ID) bool { return r.live[id] == nil && r.unsettled[id] == nil }
+
+// Rising yields the caller's coflows that are active or unsettled.
+func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
+	return func(yield func(Coflow) bool) {
+		for _, records := range []map[coflow.ID]*record{r.live, r.unsettled} {
+			for _, c := range records {
+				if c.State != coflow.Queued && by.Owns(c.Tenant) && r.tenants[c.Tenant] != nil && !yield(c.Coflow) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// announceUnsettled tells a new observer of them.
+func (r *Registry) announceUnsettled() {
+	for _, c := range slices.SortedFunc(maps.Values(r.unsettled), byID) {
+		ticket := coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant}
+		r.observer.Admit(plan.Admission{Ticket: ticket, Progress: c.live.progress.Clone(), Inherited: true, Ended: true})
+	}
+}
+
+// A finalCount is what a checkpoint says of a coflow that has ended.
+type finalCount struct {
+	coflow                 coflow.ID
+	service, busiest       coflow.Bytes
+	settled, exact, outrun bool
+}
+
+func (r *Registry) mergeFinalCount(p *plan.Progress) finalCount {
+	n := finalCount{p.Coflow, p.Service(), p.Busiest, p.Settled, p.Exact, p.Outrun}
+	if c := r.unsettled[p.Coflow]; c != nil && !p.Settled {
+		progress := r.ownProgress(c)
+		progress.Merge(*p)
+		n.service = progress.Service()
+	}
+	return n
+}
+
+func (r *Registry) raiseFinalCount(now coflow.Time, n finalCount) {
+	raise := func(c record) record {
+		if c.LowerBound {
+			r.raiseLateFigures(&c, n)
+			r.raiseService(now, &c, max(c.Service, n.service))
+		}
+		c.LowerBound = c.LowerBound && !n.exact || n.outrun
+		return c
+	}
+	if _, kept := r.ended[n.coflow]; kept {
+		r.amendEnded(n.coflow, raise)
+	} else if c := r.unsettled[n.coflow]; c != nil && r.tenants[c.Tenant] != nil {
+		*c = raise(*c)
+	}
+	if n.settled {
+		delete(r.unsettled, n.coflow)
+	}
+}
+
+// raiseLateFigures brings up to date what a coflow's continuation and its job's next run will start from.
+func (r *Registry) raiseLateFigures(c *record, n finalCount) {
+	if r.hasOlderEndings() {
+		return
+	}
+	rise := max(n.service-c.Service, 0)
+	if !c.State.Finished() { // No watermark names its sender, so all of the rise may have passed the busiest port.
+		c.Busiest = max(c.Busiest, min(c.Busiest+rise, n.service))
+	}
+	c.Busiest = max(c.Busiest, n.busiest)
+	if rise > 0 {
+		r.tenants[c.Tenant].jobs.amend(&c.Coflow, n.service)
+	}
+}
