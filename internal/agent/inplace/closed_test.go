@@ -39,7 +39,7 @@ func TestClosingAHalfClosedSocketNeedsNoRelease(t *testing.T) {
 	p.client.Close()
 	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
 	defer cancel()
-	b.awaitBestEnd(ctx, cf)
+	b.awaitAllRead(ctx, cf)
 }
 
 func TestSilenceIsNoAcknowledgement(t *testing.T) {
@@ -62,7 +62,7 @@ func (b *testbed) awaitCompletion(cf client.Coflow) {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, 20*time.Second)
 	defer cancel()
-	b.awaitBestEnd(ctx, cf)
+	b.awaitAllRead(ctx, cf)
 }
 
 func (b *testbed) expectToRead(conn net.Conn, want string) {

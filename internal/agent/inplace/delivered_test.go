@@ -9,7 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
 
-func TestClaimsAreDeliveredOnceTheyHaveBeenRead(t *testing.T) {
+func TestACoflowWaitsUntilItsClaimsHaveBeenRead(t *testing.T) {
 	movesLittle(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	admit := func() client.Coflow {
@@ -18,7 +18,6 @@ func TestClaimsAreDeliveredOnceTheyHaveBeenRead(t *testing.T) {
 	for !admit().Provisional { // until its home has a quota
 	}
 	p := b.connect(1, 0)
-	var all []client.Coflow
 	for round := range 20 {
 		revive := func() error { return nil }
 		if round%5 == 0 {
@@ -27,22 +26,21 @@ func TestClaimsAreDeliveredOnceTheyHaveBeenRead(t *testing.T) {
 		cf := admit()
 		b.claim(p, cf)
 		must(p.client.Write(make([]byte, 100)))
-		delivered := make(chan error, 1)
+		over := make(chan client.Coflow, 1)
 		go func() {
-			delivered <- b.job.SealAndWaitDelivered(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}})
+			ended, _ := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true})
+			over <- ended
 		}()
 		b.check(b.caller(1).Release(b.ctx, p.claimFor(cf)))
 		must(io.ReadFull(p.server, make([]byte, 99)))
 		b.check(revive())
-		b.check(b.job.SealAndWaitDelivered(b.ctx, admit().ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}})) // It takes a round trip.
-		if len(delivered) > 0 {
-			t.Fatalf("with a byte unread, the answer was %v", <-delivered)
+		b.check(b.job.SealAndWaitDelivered(b.ctx, admit().ID, client.Seal{Tunnels: true, Received: true})) // It takes a round trip.
+		if len(over) > 0 {
+			t.Fatalf("with a byte unread, the answer was %+v", <-over)
 		}
 		must(io.ReadFull(p.server, make([]byte, 1)))
-		b.check(<-delivered)
-		all = append(all, cf)
-	}
-	for _, cf := range all {
-		must(b.job.Wait(b.ctx, cf.ID))
+		if ended := <-over; cluster.Judged(ended) != allRead {
+			t.Fatalf("the coflow is %v: %s", ended.State, ended.Reason)
+		}
 	}
 }

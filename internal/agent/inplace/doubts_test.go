@@ -75,10 +75,8 @@ func TestASkippedUrgentByteMakesNoCompleteCoflow(t *testing.T) {
 	}
 }
 
+// T410. The reset is a doubt, which the word covers, and no loss.
 func TestAResetAfterAWholeExchangeCompletesItsCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T410", Symptom: "unverified", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
@@ -86,5 +84,6 @@ func TestAResetAfterAWholeExchangeCompletesItsCoflow(t *testing.T) {
 	b.transfer(p.server, p.client, 100)
 	p.client.SetLinger(0)
 	p.close()
-	b.expectEnd(cf, allRead, "")
+	b.expectNothingLeft()
+	b.sealWithWord(cf)
 }

@@ -92,7 +92,7 @@ func TestARestartIsNoAcknowledgement(t *testing.T) {
 				}
 				must(io.CopyN(io.Discard, reader, int64(size)-read))
 				reader.Close()
-				if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
+				if state := b.stateWithin(cf, 15*time.Second); state != allRead {
 					t.Errorf("all is read and closed, and the coflow is %v", state)
 				}
 			})
@@ -138,7 +138,7 @@ func TestAConnectionThatEndsUnseenLetsItsCoflowComplete(t *testing.T) {
 				}
 				b.check(b.AwaitLeases(b.ctx))
 				b.seal(cf)
-				if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
+				if state := b.stateWithin(cf, 15*time.Second); state != allRead {
 					t.Errorf("all bytes were read and both sockets closed, and 15 s after the seal the coflow is %v", state)
 				}
 			})
@@ -290,7 +290,7 @@ func TestACoflowCompletesThoughTheKernelSkipsTheTracepointsOfItsClose(t *testing
 			time.Sleep(300 * time.Millisecond) // The first FIN gets an ACK of its own, which ends the closed socket.
 			p.close()
 			b.seal(cf)
-			if state := b.stateWithin(cf, 15*time.Second); state != b.bestEnd(cf) {
+			if state := b.stateWithin(cf, 15*time.Second); state != allRead {
 				t.Errorf("all bytes were read and both sockets closed, and 15 s after the seal the coflow is %v", state)
 			}
 		})
@@ -326,7 +326,7 @@ func TestAnAnnouncedEndWaitsForBytesThatTheNetworkDrops(t *testing.T) {
 				t.Errorf("%d bytes were left to read", len(rest))
 			}
 			p.close()
-			if state := s.stateWithin(cf, time.Minute); state != s.bestEnd(cf) {
+			if state := s.stateWithin(cf, time.Minute); state != allRead {
 				t.Errorf("all bytes were read, and the coflow is %v", state)
 			}
 		})

@@ -58,8 +58,7 @@ type testbed struct {
 	job     *client.Client
 	servers []net.Listener
 
-	lastRegistered, lastOutlived atomic.Uint64 // See bestEnd.
-	firstWrites                  sync.Map      // See timedListener.
+	firstWrites sync.Map // See timedListener.
 }
 
 // running bounds how many testbeds run at once. They mostly wait.
@@ -147,25 +146,15 @@ func (b *testbed) check(err error) {
 func (b *testbed) caller(host int) tunnel.Caller { return must(b.Caller(host)) }
 
 func (b *testbed) register() client.Coflow {
-	cf := must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
-	b.lastRegistered.Store(uint64(cf.ID))
-	return cf
+	return must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
 }
 
-// bestEnd is how a coflow ends that loses nothing, if its seal names no hosts.
-func (b *testbed) bestEnd(cf client.Coflow) client.State {
-	if uint64(cf.ID) <= b.lastOutlived.Load() { // It has outlived an agent.
-		return client.Unverified
-	}
-	return allRead
-}
-
-// awaitBestEnd waits for a coflow that has been sealed.
-func (b *testbed) awaitBestEnd(ctx context.Context, cf client.Coflow) client.Coflow {
+// awaitAllRead waits for a coflow that was sealed without the word, and in which the agents must have found nothing amiss.
+func (b *testbed) awaitAllRead(ctx context.Context, cf client.Coflow) client.Coflow {
 	b.Helper()
 	ended, err := b.job.Wait(ctx, cf.ID)
-	if cluster.Judged(ended) != b.bestEnd(cf) {
-		b.Fatalf("the coflow is %v (%v), want it %v", ended.State, err, b.bestEnd(cf))
+	if cluster.Judged(ended) != allRead {
+		b.Fatalf("the coflow is %v (%v), want it to lack only its job's word", ended.State, err)
 	}
 	return ended
 }
@@ -258,7 +247,7 @@ func (b *testbed) sealWithWord(cf client.Coflow) client.Coflow {
 func (b *testbed) complete(cf client.Coflow) coflow.Bytes {
 	b.Helper()
 	b.seal(cf)
-	return coflow.Bytes(b.awaitBestEnd(b.ctx, cf).Service)
+	return coflow.Bytes(b.awaitAllRead(b.ctx, cf).Service)
 }
 
 // expectFailure seals a coflow, and allows far less time for its failure than abandon_after.
@@ -289,9 +278,6 @@ func (b *testbed) expectActive(cf client.Coflow) {
 
 func (b *testbed) inject(kind fault.Kind, host int) (undo func()) {
 	mend := must(b.Inject(b.ctx, kind, host))
-	if kind.StopsAgent() {
-		b.lastOutlived.Store(b.lastRegistered.Load())
-	}
 	return func() { b.check(mend()) }
 }
 

@@ -334,11 +334,13 @@ func TestARefusedClaimClosesTheEarlierOne(t *testing.T) {
 		cf := b.register()
 		b.claim(p, cf)
 		b.transfer(p.client, p.server, coflow.KB)
+		if code == tunnel.CoflowClosed {
+			b.awaitEndHeard(over)
+		}
 		b.expectRefusal(b.caller(0).Claim(b.ctx, refused), code, "")
 		b.seal(cf)
-		b.stateWithin(cf, 20*time.Second)
-		if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete {
-			t.Fatalf("after %s the earlier coflow is %v", code, ended.State)
+		if state := b.stateWithin(cf, 20*time.Second); state != allRead {
+			t.Fatalf("after %s the earlier coflow is %v", code, state)
 		}
 	}
 }
@@ -423,6 +425,7 @@ func TestWhatMayNotBeClaimed(t *testing.T) {
 
 	b.expectUnscheduled(unlisted)
 	b.complete(cf)
+	b.awaitEndHeard(cf)
 	b.expectRefusal(claim(p.claimFor(cf)), tunnel.CoflowClosed, "")
 
 	// A dead agent is first one that does not answer, and known to be down from the next dial on, which may come at any

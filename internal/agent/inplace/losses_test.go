@@ -378,17 +378,20 @@ func TestAnotherCallersWordEndsNoWaitForALateAnswer(t *testing.T) {
 	for _, answers := range []bool{false, true} {
 		t.Run(fmt.Sprint("the server answers=", answers), func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
-			cf := must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h0", "h1"}}))
+			var cf client.Coflow
+			for host := range 2 {
+				cf = must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{cluster.HostName(host)}, Caller: uint64(1 + host)}))
+			}
 			p := b.claim(b.connect(0, 1), cf)
 			b.transfer(p.client, p.server, 100)
 			p.client.Close()
-			must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}, AcceptBroken: true}))
+			must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Caller: 2, AcceptBroken: true}))
 			b.expectActive(cf)
 			if answers {
 				must(p.server.Write([]byte("late")))
 				b.expectActive(cf)
 			}
-			must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, AcceptBroken: true}))
+			must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Caller: 1, AcceptBroken: true}))
 		})
 	}
 }
@@ -424,15 +427,20 @@ func TestASealOfFlowsAloneHidesNoLostBytesInPlace(t *testing.T) {
 			must(io.ReadAll(p.client))
 			p.client.Close()
 			b.expectNothingLeft()
-		}, client.Complete},
+		}, allRead},
 	} {
 		cf := b.register()
 		p := b.claim(b.connect(0, 1), cf)
 		c.use(p)
-		if ended, err := b.job.SealAndWait(b.ctx, cf.ID, client.Seal{}); ended.State != c.want {
-			t.Errorf("%s: the coflow is %v (%v), want %v", name, ended.State, err, c.want)
+		must(b.job.Seal(b.ctx, cf.ID, client.Seal{}))
+		if c.want == client.Failed {
+			b.expectActive(cf)
+			_, _ = p.server.Write([]byte("late")) // The server may have closed.
 		}
 		p.close()
+		if ended, err := b.job.Wait(b.ctx, cf.ID); cluster.Judged(ended) != c.want {
+			t.Errorf("%s: the coflow is %v (%v), want %v", name, ended.State, err, c.want)
+		}
 		b.expectNothingLeft()
 	}
 }

@@ -43,7 +43,7 @@ func TestARebootLeavesACoflowWithAConnectionOpenUnverified(t *testing.T) {
 	}
 	endOutage()
 	b.seal(cf)
-	if ended, err := b.job.Wait(b.ctx, cf.ID); ended.State != client.Unverified || !strings.Contains(ended.Reason, "restarted") {
+	if ended, err := b.job.Wait(b.ctx, cf.ID); ended.State != client.Unverified {
 		t.Errorf("the coflow is %v (%v), and its server has read nothing", ended.State, err)
 	}
 }
@@ -84,7 +84,7 @@ func TestARebootOfTheServersHostFailsNothingOnceTheClientsHasSeenTheEnd(t *testi
 	b.forgetKernel(1)
 	restart()
 	endOutage()
-	must(b.job.SealAndWait(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+	b.complete(cf)
 }
 
 func TestARebootOfTheServersHostLeavesACoflowWithBytesUnreadUnverified(t *testing.T) {

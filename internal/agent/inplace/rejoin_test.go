@@ -60,23 +60,23 @@ func TestAnOpenConnectionIsScheduledAgainOnceItsServersHostHasJoinedAnew(t *test
 	b.transfer(p.server, p.client, coflow.MB)
 }
 
+// A connection to the host's own address shows when the agent has taken the new host up.
 func TestAnOpenConnectionToAnotherAddressOfAHostThatHasJoinedAnewIsScheduled(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OE4", Symptom: "it still runs free", Parallel: true}) {
 		return
 	}
 	b := newTestbed(t, intercepting(2))
-	p := b.dial(0, 1, b.addOtherAddress(1), b.servers[1])
+	p, ordinary := b.dial(0, 1, b.addOtherAddress(1), b.servers[1]), b.connect(0, 1)
 	b.transfer(p.client, p.server, coflow.MB)
-	var claims string
+	b.transfer(ordinary.client, ordinary.server, coflow.KB)
 	b.joinAnew(1, func() {
-		b.eventually("the connection is released", func() bool { return b.metric(0, "in_place_connections_at_floor") == "0" })
-		claims = b.metric(0, "in_place_unclaimed_total")
+		b.eventually("the connections are released", func() bool { return b.metric(0, "in_place_connections_at_floor") == "0" })
 	})
-	for began := time.Now(); b.metric(0, "in_place_unclaimed_total") == claims; time.Sleep(100 * time.Millisecond) {
-		if time.Since(began) > 5*time.Second {
-			t.Fatal("it still runs free")
-		}
-		b.transfer(p.client, p.server, coflow.KB)
+	b.eventually("the new host has a connection", func() bool { return b.metric(1, `port_flows{side="egress"}`) != "0" })
+	b.expectScheduled(ordinary)
+	b.transfer(p.client, p.server, coflow.KB)
+	if flows := b.metric(1, `port_flows{side="egress"}`); flows != "2" {
+		t.Fatalf("the new host has %s of the two connections, so it still runs free", flows)
 	}
 	b.expectScheduled(p)
 }

@@ -18,9 +18,9 @@ import (
 // fitsInSocket is a size that a program's socket holds while the program does not read.
 const fitsInSocket = 20 * coflow.KB
 
-// sealEntrance names only h0, as a job does that knows where its tunnels begin.
+// sealEntrance seals without the word.
 func (b *testbed) sealEntrance() {
-	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true}))
 }
 
 func (b *testbed) expectStaysActive() {
@@ -64,7 +64,7 @@ func TestAHalfClosedReaderKeepsItsCoflowActiveUntilItHasRead(t *testing.T) {
 		if got := must(io.ReadAll(reader)); !bytes.Equal(got, last) {
 			b.Errorf("read %v, want %v", got, last)
 		}
-		must(b.job.Wait(b.ctx, b.coflow.ID))
+		b.awaitAllRead(b.coflow)
 	})
 }
 
@@ -79,7 +79,7 @@ func TestUnreadBytesEndInAResetOnceAnAgentHasRestarted(t *testing.T) {
 				if err := must(b.Inject(b.ctx, kind, 0))(); err != nil {
 					b.Fatal(err)
 				}
-				b.expectEnd(client.Unverified, client.Failed) // It fails if the agent had the time to tell.
+				b.expectEnd(unwitnessedLoss...) // It fails if the agent had the time to tell.
 				if _, err := io.ReadAll(reader); !errors.Is(err, syscall.ECONNRESET) {
 					b.Errorf("after the coflow had ended, its reader read on to %v, want a reset", err)
 				}
@@ -102,7 +102,7 @@ func TestATargetThatHasNotAcceptedKeepsItsCoflowActive(t *testing.T) {
 	b.sealEntrance()
 	b.expectStaysActive()
 	must(io.ReadAll(far))
-	must(b.job.Wait(b.ctx, b.coflow.ID))
+	b.awaitAllRead(b.coflow)
 }
 
 func TestAParkedConnectionKeepsItsCoflowActiveUntilItsProgramHasRead(t *testing.T) {
@@ -115,7 +115,7 @@ func TestAParkedConnectionKeepsItsCoflowActiveUntilItsProgramHasRead(t *testing.
 	b.sealEntrance()
 	b.expectStaysActive()
 	must(io.ReadFull(near, make([]byte, 1)))
-	must(b.job.Wait(b.ctx, b.coflow.ID))
+	b.awaitAllRead(b.coflow)
 }
 
 func TestUnreadBytesHoldUpNoMove(t *testing.T) {
@@ -158,9 +158,7 @@ func TestTheCountIsWholeThoughTheExitIsUnheard(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		b.expectEnd(map[bool]client.State{false: allRead, true: client.Unverified}[restart])
-		if got := coflow.Bytes(must(b.job.Get(b.ctx, b.coflow.ID)).Service); got != up+down+2 {
-			t.Errorf("with a restart in an outage: %t. The coflow was served %d bytes, want %d", restart, got, up+down+2)
-		}
+		b.awaitAllRead(b.coflow)
+		b.expectService(b.coflow.ID, up+down+2)
 	}
 }

@@ -155,7 +155,7 @@ func TestAParkedUploadWaitsForItsServerAfterTheEntrancesAgentDies(t *testing.T) 
 			}
 			if reads {
 				must(io.ReadFull(far, make([]byte, 1)))
-				b.expectUnverified(b.coflow)
+				b.expectState(b.coflow, unwitnessed...)
 			} else {
 				far.Close()
 				b.expectLoss()

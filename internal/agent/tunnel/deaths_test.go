@@ -170,6 +170,9 @@ func TestWhatBecomesOfAConnectionWhoseAgentEndsInACut(t *testing.T) {
 					case harm == lostInSight && m.near == "":
 						want = want[1:]
 					}
+					if m.near != "" { // Its doubts have died with it.
+						want = append(slices.Clip(want), allRead)
+					}
 					for _, p := range []*program{s.client, s.server} {
 						if p.read < p.arrived { // A living agent would wait for it to read.
 							p.failed = true
@@ -195,7 +198,7 @@ func TestWhatDiesWithAnAgentLeavesItsCoflowUnverified(t *testing.T) {
 	other.job = b.Client(otherTenant, 0)
 	earlier, moved, movedLate, theirs := b.register(), b.register(), b.register(), other.register()
 	idlePort, unusedOpen, lastRead, untouched := b.register(), b.register(), b.register(), b.register()
-	elsewhere := must(b.job.Register(b.ctx, client.Registration{}))
+	elsewhere := b.register()
 	var ends []*net.TCPConn
 	for id := range uint64(3) {
 		near, far := b.dial(1+id, earlier)
@@ -227,10 +230,10 @@ func TestWhatDiesWithAnAgentLeavesItsCoflowUnverified(t *testing.T) {
 	b.check(resume())
 
 	for _, cf := range []client.Coflow{b.coflow, moved, movedLate, idlePort, unusedOpen, lastRead, untouched} {
-		b.expectUnverified(cf)
+		b.expectState(cf, unwitnessed...)
 	}
-	other.expectUnverified(theirs)
-	must(b.job.SealAndWait(b.ctx, elsewhere.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}}))
+	other.expectState(theirs, unwitnessed...)
+	b.sealWithWord(elsewhere)
 	for i, conn := range append(ends, near, waiting) {
 		b.expectReset(fmt.Sprint("program ", i), conn)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
 
-var sealOfH0 = client.Seal{Tunnels: true, Hosts: []string{"h0"}}
+var withWord = client.Seal{Tunnels: true, Received: true}
 
 // moveHome moves the job to a host, whose agent admits its next coflow.
 func (b *testbed) moveHome(host int) {
@@ -53,7 +53,7 @@ func TestATunnelIsDeliveredOnceItHasBeenRead(t *testing.T) {
 		b.check(errors.Join(near.CloseWrite(), far.CloseWrite()))
 		b.awaitUnread(far, 100)
 		delivered := make(chan error, 1)
-		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0) }()
+		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, withWord) }()
 		b.check(revive())
 		b.expect(port, tunnel.Closed, tunnel.CoflowClosed)
 		if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil || tunnel.WithCode(err).Code != tunnel.CoflowClosed {
@@ -65,9 +65,7 @@ func TestATunnelIsDeliveredOnceItHasBeenRead(t *testing.T) {
 		must(io.ReadAll(far))
 		must(io.ReadAll(near))
 		b.check(<-delivered)
-		if ended := must(b.job.Wait(b.ctx, b.coflow.ID)); ended.Service != 102 {
-			t.Errorf("it ended as %+v", ended)
-		}
+		b.expectService(b.coflow.ID, 102)
 	}
 }
 
@@ -100,7 +98,7 @@ func TestNoSealMakesAnOpenOrBrokenTunnelDelivered(t *testing.T) {
 	}
 }
 
-func TestARestartedEntranceVouchesOnlyForNewerTickets(t *testing.T) {
+func TestAnEntrancesRestartDeliversNothing(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	b.moveHome(1)
@@ -111,50 +109,84 @@ func TestARestartedEntranceVouchesOnlyForNewerTickets(t *testing.T) {
 	older := b.coflow
 	b.moveHome(0) // Its quota comes behind the new agent's start.
 	b.moveHome(1)
-	b.check(b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0))
+	b.check(b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, withWord))
 	b.coflow = older
-	b.expectUndelivered(sealOfH0)
+	b.expectUndelivered(client.Seal{Tunnels: true})
 }
 
-func TestDeliveredDoesNotOvertakeAPoolsOrder(t *testing.T) {
+func TestASealThatRacesAMoveNeitherDeliversNorCutsItOff(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
 	near, far := b.dial(1, b.coflow)
 	b.park(1, b.coflow)
 	b.moveHome(0)
-	for round := range 50 {
+	const rounds = 50
+	answers := make(chan error, rounds)
+	for round := range rounds {
 		revive := func() error { return nil }
 		if round%10 == 0 {
 			revive = must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 		}
 		b.admit(0)
 		b.order(tunnel.OpMove, 1, b.coflow)
-		delivered := make(chan error, 1)
-		go func() { delivered <- b.job.SealAndWaitDelivered(b.ctx, b.coflow.ID, sealOfH0) }()
+		id := b.coflow.ID
+		go func() { answers <- b.job.SealAndWaitDelivered(b.ctx, id, client.Seal{Tunnels: true}) }()
 		b.exchange(near, far, 1000)
 		b.check(revive())
-		if len(delivered) > 0 {
-			t.Fatalf("before its connection was parked, the answer was %v", <-delivered)
-		}
 		b.order(tunnel.OpPark, 1, client.Coflow{})
-		b.check(<-delivered)
+		must(b.coflow.Durable(b.ctx)) // This frees its slot.
+	}
+	for range rounds {
+		if ended, is := errors.AsType[*client.EndedError](<-answers); !is || cluster.Judged(ended.Coflow) != allRead {
+			t.Errorf("a seal without the word gave %v", ended)
+		}
 	}
 }
 
-func TestAGoBlockStartsWithNoCoordinator(t *testing.T) {
+// RG4. There are more blocks than their home has slots.
+func TestGoBlocksStartAndEndWithNoCoordinator(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	b.serveSink()
 	revive := b.leaveToHome(0)
-	cf := must(b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
+	upload := func(s *client.Scope) error {
 		conn := must(s.Connect("h1", allowedPort))
 		must(conn.Write([]byte("early")))
 		b.check(conn.CloseWrite())
 		_, err := io.ReadAll(conn)
 		s.ConfirmReceived() // The sink closes only once it has read everything.
-		return errors.Join(err, revive())
-	}, client.UntilDelivered()))
-	if ended := must(b.job.Get(b.ctx, cf.ID)); ended.State != client.Complete || ended.Service != 5 {
-		t.Errorf("it ended as %+v", ended)
+		return err
+	}
+	var all []client.Coflow
+	for range 12 {
+		cf := must(b.job.Coflow(b.ctx, "", upload, client.UntilDelivered()))
+		if cf.State != client.Active {
+			t.Fatalf("with no coordinator, the coflow is %v", cf.State)
+		}
+		all = append(all, cf)
+	}
+	b.check(revive())
+	for _, cf := range all {
+		must(b.job.Wait(b.ctx, cf.ID))
+		b.expectService(cf.ID, 5)
+	}
+}
+
+func TestAGoBlockWithoutTheWordIsNotDeliveredInAnOutage(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.serveSink()
+	b.leaveToHome(0)
+	brief, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	_, err := b.job.Coflow(brief, "", func(s *client.Scope) error {
+		conn := must(s.Connect("h1", allowedPort))
+		b.check(conn.CloseWrite())
+		_, err := io.ReadAll(conn)
+		time.AfterFunc(time.Second, cancel)
+		return err
+	}, client.UntilDelivered())
+	if err == nil {
+		t.Error("the block has read a server's end, has not confirmed it, and has succeeded")
 	}
 }

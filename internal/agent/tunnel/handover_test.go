@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -27,7 +28,7 @@ func TestTheEndOfAConnectionsNextCoflowSparesOneWhoseBytesWereRead(t *testing.T)
 		time.Sleep(time.Second) // By now the exit seldom looks whether its program has read.
 		must(io.ReadFull(far, make([]byte, 1)))
 		must(b.job.Cancel(b.ctx, next.ID, "enough"))
-		if cf, err := b.job.Wait(b.ctx, first.ID); cf.State != client.Complete {
+		if cf, err := b.job.Wait(b.ctx, first.ID); cluster.Judged(cf) != allRead {
 			t.Fatalf("the first coflow is %v (%v), although all its bytes had been read", cf.State, err)
 		}
 		must(b.pool.Next()) // The connection has broken.
@@ -76,7 +77,7 @@ func TestTheEndOfAConnectionsEarlierCoflowSparesTheNext(t *testing.T) {
 	b.sealEntrance()
 	b.expectStaysActive()
 	must(io.ReadFull(far, make([]byte, 2)))
-	b.expectComplete(b.coflow, 2)
+	b.expectAllReadWith(b.coflow, 2)
 }
 
 // The next coflow's bytes must not follow a gap.

@@ -66,7 +66,7 @@ func TestAHandshakeThatIsCutOffMakesNoCompleteCoflow(t *testing.T) {
 		b := newTestbed(t)
 		b.uploadInHandshake(b.open(b.request()).Address)
 		b.restart(0)
-		b.expectUnverified(b.coflow)
+		b.expectState(b.coflow, unwitnessed...)
 	})
 }
 
@@ -107,7 +107,7 @@ func TestAHandshakeThatItsClientResetsOutlivesItsAgent(t *testing.T) {
 	b := newTestbed(t)
 	b.uploadAndResetInHandshake(smartDialer, b.open(b.request()).Address)
 	b.restart(0)
-	b.expectUnverified(b.coflow)
+	b.expectState(b.coflow, unwitnessed...)
 }
 
 // T190 and T250

@@ -37,7 +37,7 @@ const pythonBlocks = `
 import concurrent.futures, threading
 sent = threading.Semaphore(0)
 def block():
-    with shufflefair.Client().coflow(until="delivered") as c:
+    with shufflefair.Client().coflow() as c:
         with c.connect("h1", 8080) as s:
             s.sendall(bytes(1000))
             s.shutdown(socket.SHUT_WR)
@@ -138,9 +138,44 @@ func TestPythonBlocksRunWithNoCoordinatorAndEndWithOne(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	for _, id := range ids {
-		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(id, 10, 64)))); ended.State != client.Complete || ended.Service != 1000 {
-			t.Errorf("coflow %s ended as %+v: %v", id, ended, err)
-		}
+		b.expectCompleteWith(id, 1000)
+	}
+}
+
+// expectCompleteWith takes an ID that a script has printed.
+func (b *testbed) expectCompleteWith(id string, service coflow.Bytes) {
+	b.Helper()
+	ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(id, 10, 64))))
+	if ended.State != client.Complete {
+		b.Fatalf("coflow %s ended as %+v: %v", id, ended, err)
+	}
+	b.expectService(ended.ID, service)
+}
+
+// RG4. There are more blocks than a quota has slots.
+func TestPythonBlocksEndAsDeliveredWithNoCoordinator(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	b.serveSink()
+	revive := b.leaveToHome(0)
+	out, err := b.runCued(`
+for _ in range(40):
+    with shufflefair.Client().coflow(until="delivered") as c:
+        with c.connect("h1", 8080) as s:
+            s.sendall(bytes(1000))
+            s.shutdown(socket.SHUT_WR)
+            s.recv(1)
+        c.confirm_received()  # The sink closes only once it has read everything.
+    assert c.state == "delivered", c.state
+    print(c.id)
+`)
+	ids := strings.Fields(string(out))
+	if err != nil || len(ids) != 40 {
+		t.Fatalf("%v: %s", err, out)
+	}
+	b.check(revive())
+	for _, id := range ids {
+		b.expectCompleteWith(id, 1000)
 	}
 }
 
@@ -190,9 +225,7 @@ print(c.id, end="")`, size), func() error {
 		if err != nil || share < cluster.AheadOfRival {
 			t.Fatalf("it was not ahead of its rival (%v): %s", err, out)
 		}
-		if ended, err := b.job.Wait(b.ctx, client.ID(must(strconv.ParseUint(string(out), 10, 64)))); ended.State != client.Complete || ended.Service != size {
-			t.Errorf("%s: it ended as %+v: %v", kind, ended, err)
-		}
+		b.expectCompleteWith(string(out), size)
 	}
 }
 
@@ -214,9 +247,10 @@ func TestAGoBlockSitsOutARestartOfItsAgent(t *testing.T) {
 		return err
 	})
 	b.check(<-restarted)
-	if ended.State != client.Complete || ended.Service != 5 {
-		t.Errorf("it ended as %+v: %v", ended, err)
+	if ended.State != client.Complete {
+		t.Fatalf("it ended as %+v: %v", ended, err)
 	}
+	b.expectService(ended.ID, 5)
 }
 
 // Its first attempts find no agent, which must not leave the later ones to the leader.

@@ -1,46 +1,30 @@
 package tunnel_test
 
 import (
-	"errors"
-	"io"
 	"net"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 )
 
-// A dial must meet the moment for which a closing port drops SYNs, so there are many ports.
-func TestADialWhileItsPortClosesLeavesNoDoubt(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RG2", Symptom: "has dropped a segment", Parallel: true}) {
-		return
-	}
+// RG2. A port that closes drops SYNs for a moment, as this one does for longer. That is a doubt, which the word covers.
+func TestADialThatAClosingPortDropsKeepsNoCoflowFromCompleting(t *testing.T) {
+	t.Parallel()
 	b := newTestbed(t)
-	b.serveSink()
-	for met := false; !met; {
-		entrance := b.open(b.request())
-		var clients sync.WaitGroup
-		go entrance.Shut()
-		for {
-			began := time.Now()
-			conn, err := net.Dial("tcp", entrance.Address)
-			if err != nil {
-				met = errors.Is(err, syscall.ECONNREFUSED) && time.Since(began) > 900*time.Millisecond // Its SYN was repeated.
-				break
-			}
-			clients.Go(func() {
-				defer conn.Close()
-				conn.(*net.TCPConn).CloseWrite()
-				io.ReadAll(conn)
-			})
-			time.Sleep(time.Millisecond)
-		}
-		clients.Wait()
-		for _, err := entrance.Next(); err == nil; _, err = entrance.Next() {
-		}
+	entrance := b.open(b.request())
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	b.finishWell(entrance, near, far)
+	b.atPort(entrance, func(fd int) {
+		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+		b.check(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
+	})
+	if _, err := net.DialTimeout("tcp", entrance.Address, time.Second); err == nil {
+		t.Fatal("the port has dropped nothing")
 	}
-	b.sealEntrance()
-	b.expectEnd(allRead)
+	entrance.Shut()
+	b.expect(entrance, tunnel.Refused, tunnel.Unconfirmed)
+	b.sealWithWord(b.coflow)
 }

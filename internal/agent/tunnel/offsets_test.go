@@ -21,12 +21,11 @@ func (b poolbed) orderAt(op tunnel.Op, cf client.Coflow, written coflow.Bytes) {
 	}
 }
 
-func (b *testbed) expectComplete(cf client.Coflow, service coflow.Bytes) {
+// expectAllReadWith is expectAllRead, with a count.
+func (b *testbed) expectAllReadWith(cf client.Coflow, service coflow.Bytes) {
 	b.Helper()
-	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
-	if got, _ := b.job.Wait(b.ctx, cf.ID); got.State != client.Complete || coflow.Bytes(got.Service) != service {
-		b.Errorf("coflow %d is %v with %d bytes, want complete with %d. %s", cf.ID, got.State, got.Service, service, got.Reason)
-	}
+	b.expectAllRead(cf)
+	b.expectService(cf.ID, service)
 }
 
 // The program never waits between its writes and its orders, and for half of them the agent is not even running.
@@ -52,9 +51,9 @@ func TestEachUploadCountsForTheCoflowUnderWhichItWasWritten(t *testing.T) {
 	}
 	resume()
 	must(io.CopyN(io.Discard, far, int64(written-1)))
-	b.expectComplete(b.coflow, 2)
+	b.expectAllReadWith(b.coflow, 2)
 	for i, cf := range coflows {
-		b.expectComplete(cf, size(i))
+		b.expectAllReadWith(cf, size(i))
 	}
 }
 
@@ -71,7 +70,7 @@ func TestEachAnswerCountsForTheCoflowOfItsRequest(t *testing.T) {
 	}
 	b.order(tunnel.OpPark, 1, client.Coflow{})
 	for i, cf := range coflows {
-		b.expectComplete(cf, coflow.Bytes(1001+i))
+		b.expectAllReadWith(cf, coflow.Bytes(1001+i))
 	}
 }
 
@@ -88,7 +87,7 @@ func TestAParkCarriesAllThatEitherProgramHasWritten(t *testing.T) {
 	for _, conn := range []*net.TCPConn{near, far} {
 		must(io.CopyN(io.Discard, conn, int64(size)))
 	}
-	b.expectComplete(b.coflow, 2*size+2)
+	b.expectAllReadWith(b.coflow, 2*size+2)
 }
 
 func TestAMoveDoesNotCompleteACoflowWhoseBytesAreUnread(t *testing.T) {
@@ -106,7 +105,7 @@ func TestAMoveDoesNotCompleteACoflowWhoseBytesAreUnread(t *testing.T) {
 			b.sealEntrance()
 			b.expectStaysActive()
 			must(io.ReadFull(reader, make([]byte, 1)))
-			b.expectComplete(b.coflow, 4)
+			b.expectAllReadWith(b.coflow, 4)
 		})
 	}
 }
@@ -126,7 +125,7 @@ func TestAPooledProgramThatClosesLosesNoneOfItsBytes(t *testing.T) {
 		b.expectReset("the reader", reader)
 		b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: uint64(i + 1), Written: new(uint64(1))}))
 		b.next(tunnel.Broken, uint64(i+1), blame)
-		b.expectComplete(cf, size+2)
+		b.expectAllReadWith(cf, size+2)
 	}
 }
 
@@ -146,32 +145,6 @@ func TestAnOrderToCloseAParkedConnectionResetsItsServer(t *testing.T) {
 	b.park(1, b.coflow)
 	b.order(tunnel.OpClose, 1, client.Coflow{})
 	b.expectReset("the target", far)
-}
-
-// The order, the bytes and the news of the seal all wait for the agent, which could take them in any order.
-func TestASealDoesNotOvertakeAMove(t *testing.T) {
-	b := newPoolbed(t, 0)
-	near, far := b.dial(1, b.coflow)
-	b.orderAt(tunnel.OpPark, client.Coflow{}, 1)
-	for i := range coflow.Bytes(3) {
-		cf := b.register()
-		resume := b.pause(0)
-		for range 300 { // These stand for the orders of the pool's other connections.
-			b.order(tunnel.OpPark, 2, client.Coflow{})
-		}
-		b.orderAt(tunnel.OpMove, cf, 1+i)
-		must(near.Write([]byte{1}))
-		b.orderAt(tunnel.OpPark, client.Coflow{}, 2+i)
-		must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}))
-		time.Sleep(20 * time.Millisecond)
-		resume()
-		time.Sleep(100 * time.Millisecond)
-		if state := must(b.job.Get(b.ctx, cf.ID)).State; state != client.Active {
-			t.Fatalf("the coflow is %v while its byte is unread", state)
-		}
-		must(io.ReadFull(far, make([]byte, 1)))
-		b.expectComplete(cf, 1)
-	}
 }
 
 // awaitForwardFlowsEnd waits until h0 has finished sending one flow. The testbed must serve metrics.

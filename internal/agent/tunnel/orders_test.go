@@ -18,6 +18,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
+var forConnections = client.Registration{Entrances: []string{"h0"}}
+
 // newNarrowPoolbed has a pool whose connection holds few events.
 func newNarrowPoolbed(t *testing.T) poolbed {
 	b := newTestbed(t)
@@ -75,7 +77,7 @@ func (b poolbed) expectArrivedIfComplete(cf client.Coflow, far *net.TCPConn) {
 	ended := b.sealedState(cf, 10*time.Second)
 	far.SetDeadline(time.Now().Add(time.Second))
 	if n, _ := far.Read(make([]byte, 1)); n == 0 && ended.State == allRead {
-		b.Error("the coflow is complete, and its byte never arrived")
+		b.Error("the agents saw nothing amiss, and the byte never arrived")
 	}
 }
 
@@ -88,14 +90,39 @@ func TestAStopHidesNoMoveThatWaits(t *testing.T) {
 	b.expectState(cf, client.Failed, client.Unverified)
 }
 
-func TestASealDoesNotOvertakeAMoveThatWaitsForLong(t *testing.T) {
+// readEvents frees an agent that is stuck in writing refusals, and returns the first event about a connection.
+func (b poolbed) readEvents(id uint64) <-chan tunnel.Event {
+	first := make(chan tunnel.Event, 1)
+	go func() {
+		for e, err := b.pool.Next(); err == nil; e, err = b.pool.Next() {
+			if e.ID == id && len(first) == 0 {
+				first <- e
+			}
+		}
+	}()
+	return first
+}
+
+func TestAMoveThatASealHasOvertakenIsCarried(t *testing.T) {
 	t.Parallel()
-	b := newNarrowPoolbed(t)
-	b.expectArrivedIfComplete(b.uploadUnread(b.stall))
+	for name, end := range map[string]func(*testbed, client.Coflow){
+		"without the word": (*testbed).expectAllRead,
+		"with it":          func(b *testbed, cf client.Coflow) { b.sealWithWord(cf) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newNarrowPoolbed(t)
+			cf, far := b.uploadUnread(b.stall)
+			end(b.testbed, cf)
+			b.readEvents(1)
+			must(io.ReadFull(far, make([]byte, 1)))
+			b.check(b.AwaitUsage(b.ctx, 3))
+		})
+	}
 }
 
 // Another connection is in the coflow, so the agent hears of the seal before it reads the order.
-func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
+func TestAMoveCountsThatIsReadAfterItsCoflowsSeal(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
@@ -109,20 +136,17 @@ func TestOnlyAPoolsOwnTenantWaitsForItsOrders(t *testing.T) {
 	b.sealEntrance()
 
 	other := b.Client(otherTenant, 0)
-	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, forConnections)).ID, client.Seal{Tunnels: true, Received: true}))
 	b.expectStaysActive()
-	go func() {
-		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
-		}
-	}()
+	b.readEvents(1)
 	must(io.ReadFull(far, make([]byte, 1)))
-	b.expectComplete(b.coflow, 5)
+	b.expectAllReadWith(b.coflow, 5)
 }
 
 func TestAPoolMovesNoConnectionToATenantThatItHasNotOpenedOneFor(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
-	theirs := must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{}))
+	theirs := must(b.Client(otherTenant, 0).Register(b.ctx, forConnections))
 	b.dial(1, b.coflow)
 	b.order(tunnel.OpMove, 1, theirs)
 	b.next(tunnel.Broken, 1, tunnel.Stale)
@@ -202,7 +226,7 @@ func TestALongCutSparesTheCoflowThatAConnectionWasMovedFrom(t *testing.T) {
 			b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
 			b.expectReset("the client", near)
 			b.check(mend())
-			b.expectComplete(b.coflow, 4)
+			b.expectAllReadWith(b.coflow, 4)
 			b.expectReset("the target", far)
 			b.expectState(next, client.Unverified, client.Failed) // Its byte is known to be lost only if it never left the entrance.
 		})
@@ -221,43 +245,6 @@ func TestAMoveCountsAfterALineThatIsTooLong(t *testing.T) {
 	b.expectArrivedIfComplete(cf, far)
 }
 
-// moveToNewTenant has a stalled pool move a connection to a tenant for which it has opened none, and writes a byte.
-func (b poolbed) moveToNewTenant(before func()) (client.Coflow, *net.TCPConn) {
-	near, far := b.dial(1, b.coflow)
-	b.park(1, b.coflow)
-	b.job = b.Client(otherTenant, 0)
-	theirs := b.register()
-	b.stall()
-	before()
-	b.orderAt(tunnel.OpMove, theirs, 1)
-	must(near.Write([]byte{1}))
-	return theirs, far
-}
-
-// The move will be refused, and its coflow must then fail.
-func TestASealDoesNotOvertakeAMoveToATenantThatIsNewToThePool(t *testing.T) {
-	t.Parallel()
-	b := newNarrowPoolbed(t)
-	theirs, far := b.moveToNewTenant(func() {})
-	b.expectArrivedIfComplete(theirs, far)
-	go func() {
-		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
-		}
-	}()
-	b.coflow = theirs
-	b.expectLoss()
-}
-
-func TestASealDoesNotOvertakeAMoveToANewTenantThatIsStillInItsOwnersSocket(t *testing.T) {
-	t.Parallel()
-	b := newNarrowPoolbed(t)
-	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
-		for range 30 {
-			b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
-		}
-	}))
-}
-
 // clog has the agent stuck in writing refusals, and then sends about so many bytes of orders that do nothing.
 func (b poolbed) clog(padding int) {
 	for range 5000 {
@@ -268,32 +255,61 @@ func (b poolbed) clog(padding int) {
 	}
 }
 
-func TestForgedTicketsHideNoMoveToANewTenant(t *testing.T) {
-	testenv.Long(t)
+// The move will be refused, and its client has written. No backlog may hide that from its owner or its coflow.
+func TestAMoveToATenantThatIsNewToThePoolFailsItsCoflow(t *testing.T) {
 	t.Parallel()
-	b := newNarrowPoolbed(t)
-	forged := []byte(must(b.Client(otherTenant, 0).Register(b.ctx, client.Registration{})).Ticket)
-	forge(forged)
-	b.expectArrivedIfComplete(b.moveToNewTenant(func() {
-		b.clog(0)
-		for range 40 {
-			b.order(tunnel.OpMove, 2, client.Coflow{Ticket: string(forged)})
-		}
-	}))
+	for name, backlog := range map[string]func(b poolbed, theirs client.Coflow){
+		"behind refusals": func(poolbed, client.Coflow) {},
+		"in its owner's socket": func(b poolbed, _ client.Coflow) {
+			for range 30 {
+				b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: strings.Repeat("x", 8000)}))
+			}
+		},
+		"behind forged tickets": func(b poolbed, theirs client.Coflow) {
+			forged := []byte(theirs.Ticket)
+			forge(forged)
+			b.clog(0)
+			for range 40 {
+				b.order(tunnel.OpMove, 2, client.Coflow{Ticket: string(forged)})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newNarrowPoolbed(t)
+			near, _ := b.dial(1, b.coflow)
+			b.park(1, b.coflow)
+			b.job = b.Client(otherTenant, 0)
+			b.coflow = b.register()
+			b.stall()
+			backlog(b, b.coflow)
+			b.orderAt(tunnel.OpMove, b.coflow, 1)
+			must(near.Write([]byte{1}))
+			b.expectMoveRefused(near)
+		})
+	}
 }
 
-// A backlog that the agent can see costs the pool nothing, and holds up no other tenant.
+// expectMoveRefused frees the agent, which must then refuse to move connection 1 to the testbed's coflow.
+func (b poolbed) expectMoveRefused(near net.Conn) {
+	b.Helper()
+	events := b.readEvents(1)
+	b.expectReset("the client", near)
+	if e := <-events; e.Kind != tunnel.Broken || e.Code != tunnel.Stale {
+		b.Errorf("the owner was told %+v", e)
+	}
+	b.expectLoss()
+}
+
+// A backlog costs the pool nothing, and holds up no other tenant.
 func TestAPoolWithALongBacklogIsKept(t *testing.T) {
 	t.Parallel()
 	b := newNarrowPoolbed(t)
 	near, far := b.dial(1, b.coflow)
 	b.clog(1 << 20)
 	other := b.Client(otherTenant, 0)
-	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, client.Registration{})).ID, client.Seal{Tunnels: true}))
-	go func() {
-		for _, err := b.pool.Next(); err == nil; _, err = b.pool.Next() {
-		}
-	}()
+	must(other.SealAndWait(b.ctx, must(other.Register(b.ctx, forConnections)).ID, client.Seal{Tunnels: true, Received: true}))
+	b.readEvents(1)
 	b.exchange(near, far, 1)
 }
 
@@ -306,7 +322,7 @@ func forge(ticket []byte) {
 }
 
 // D128 and D160. To the agent, a forged ticket looks like one of an authority that it has retired, or does not trust yet.
-func TestAMoveWithABadTicketCastsDoubtOnlyOnThePoolsOwnTenant(t *testing.T) {
+func TestAMoveWithABadTicketResetsItsConnectionAndFailsNoCoflow(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
 	other := *b.testbed
@@ -321,7 +337,7 @@ func TestAMoveWithABadTicketCastsDoubtOnlyOnThePoolsOwnTenant(t *testing.T) {
 		b.expectReset("the client", near)
 		b.expectReset("the server", far)
 	}
-	b.expectUnverified(ours)
+	b.expectAllRead(ours)
 	b.expectAllRead(b.coflow)
 	other.expectAllRead(theirs)
 }
@@ -349,6 +365,21 @@ func TestAForgedTicketInAPoolHoldsUpNoSeal(t *testing.T) {
 	if got := b.sealedState(theirs, 30*time.Second); got.State != allRead {
 		t.Errorf("the coflow is %v: %s", got.State, got.Reason)
 	}
+	if strings.Contains(b.log("h0"), "closed a pool") {
+		t.Error("the seal has waited until the pool was closed")
+	}
+}
+
+// U24.
+func TestAnEscapeInAPoolsOrdersHoldsUpNoOtherTenantsSeal(t *testing.T) {
+	t.Parallel()
+	b := newNarrowPoolbed(t)
+	b.dial(1, b.coflow)
+	b.job = b.Client(otherTenant, 0)
+	theirs := b.register()
+	b.stall()
+	b.check(b.pool.Send(tunnel.Order{Op: tunnel.OpPark, ID: 2, Host: `\`}))
+	b.expectAllRead(theirs)
 	if strings.Contains(b.log("h0"), "closed a pool") {
 		t.Error("the seal has waited until the pool was closed")
 	}

@@ -8,9 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
 
 // overfill repeats an order until the agent's socket is full, and more wait in the owner's.
@@ -35,7 +33,7 @@ func overfill(control *net.TCPConn, order string) {
 	}
 }
 
-// The agent's socket is full, so the move stays in the owner's for as long as the pool lives.
+// The agent's socket is full, so the move stays in the owner's until that reads its events.
 func TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove(t *testing.T) {
 	t.Parallel()
 	bed := newTestbed(t)
@@ -44,18 +42,11 @@ func TestAPoolThatHidesItsOrdersHoldsUpNoSealAndLosesNoMove(t *testing.T) {
 	near, _ := b.dial(1, b.coflow)
 	b.park(1, b.coflow)
 	b.job = b.Client(otherTenant, 0)
-	theirs, untouched := b.register(), b.register()
-
-	mend := must(b.Inject(b.ctx, fault.CutAgent, 0)) // With no lease, the agent does not look at the pool yet.
+	b.coflow = b.register()
+	untouched := b.register()
 	overfill(control, `{"op":"nothing","id":2}`)
-	b.orderAt(tunnel.OpMove, theirs, 1)
+	b.orderAt(tunnel.OpMove, b.coflow, 1)
 	must(near.Write([]byte{1}))
-	b.check(mend())
-
-	if got := b.sealedState(theirs, 60*time.Second); got.State != client.Failed {
-		t.Errorf("the coflow that lost a byte is %v", got.State)
-	}
-	if got := b.sealedState(untouched, 30*time.Second); got.State != allRead {
-		t.Errorf("the tenant's other coflow is %v: %s", got.State, got.Reason)
-	}
+	b.expectAllRead(untouched)
+	b.expectMoveRefused(near)
 }

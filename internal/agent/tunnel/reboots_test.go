@@ -17,8 +17,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// N62, A18 and A112. A coflow needs a host's word only if its seal names that host, or none.
-func TestARestartLeavesOnlyOlderCoflowsThatNeedItsHostUnverified(t *testing.T) {
+// N62, A18, A112 and U20. Only the word completes a coflow of connections, and no restart takes that away.
+func TestARestartChangesNoEndingOfACoflowThatItHasNotTouched(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []fault.Kind{fault.RestartAgent, fault.KillAgent, fault.WipeAgent, fault.RebootHost} {
 		for _, outage := range []bool{false, true} {
@@ -26,26 +26,27 @@ func TestARestartLeavesOnlyOlderCoflowsThatNeedItsHostUnverified(t *testing.T) {
 				t.Parallel()
 				b := newTestbed(t)
 				h0, h1 := []string{"h0"}, []string{"h1"}
-				plain := func() client.Coflow { return must(b.job.Register(b.ctx, client.Registration{})) }
+				streams := must(b.job.Register(b.ctx, client.Registration{}))
 				cases := []struct {
 					cf       client.Coflow
 					seal     client.Seal
 					want     client.State
 					succeeds bool
 				}{
-					{plain(), client.Seal{Tunnels: true}, client.Unverified, false},
-					{plain(), client.Seal{Tunnels: true, Hosts: h0}, client.Unverified, false},
-					{plain(), client.Seal{Tunnels: true, Hosts: h1}, client.Complete, true},
-					{plain(), client.Seal{Tunnels: true, AcceptBroken: true}, client.Unverified, true},
-					{plain(), client.Seal{Tunnels: true, Received: true}, client.Complete, true},
-					{plain(), client.Seal{}, client.Complete, true},
+					{b.register(), client.Seal{Tunnels: true}, allRead, false},
+					{b.register(), client.Seal{Tunnels: true, Hosts: h0}, allRead, false},
+					{b.register(), client.Seal{Tunnels: true, Hosts: h1}, allRead, false},
+					{b.register(), client.Seal{Tunnels: true, AcceptBroken: true}, allRead, true},
+					{b.register(), client.Seal{Tunnels: true, Received: true}, client.Complete, true},
+					{b.register(), client.Seal{}, allRead, false},
+					{streams, client.Seal{}, client.Complete, true},
 				}
 				b.suffer(mishap{near: kind}, func() {})
 				b.check(b.AwaitLeases(b.ctx))
 				younger := b.register()
 				b.suffer(mishap{outage: outage}, func() {})
 				for _, c := range cases {
-					if got, err := b.job.SealAndWait(b.ctx, c.cf.ID, c.seal); got.State != c.want || (err == nil) != c.succeeds {
+					if got, err := b.job.SealAndWait(b.ctx, c.cf.ID, c.seal); cluster.Judged(got) != c.want || (err == nil) != c.succeeds {
 						t.Errorf("the seal %+v gave %v and %v, want %v", c.seal, got.State, err, c.want)
 					}
 				}
@@ -68,7 +69,7 @@ func TestATicketOpensATunnelOnAHostThatHasLostEverythingAndHearsNoLeader(t *test
 	near, far := b.connect(entrance, b.listen(allowedPort))
 	b.finishWell(entrance, near, far)
 	b.check(speak())
-	b.expectUnverified(b.coflow) // Nothing shows that the last agent had gone before the coflow had its ticket.
+	b.sealWithWord(b.coflow)
 }
 
 // T105. While no leader runs, an agent of which none ever hears loses an upload. Then the disk of its predecessor returns.
@@ -91,7 +92,7 @@ func TestAnOldDiskHidesNoUploadOfAnAgentInBetween(t *testing.T) {
 	startFirst := must(b.Inject(b.ctx, fault.RewindAgent, 0))
 	b.check(errors.Join(agent.ForgetMemory(b.Layout.Host("h0")), startFirst(), endOutage(), b.AwaitLeases(b.ctx)))
 	b.sealEntrance()
-	b.expectEnd(client.Unverified)
+	b.expectEnd(unwitnessed...)
 	b.expectReset("the server", far)
 }
 
@@ -115,10 +116,7 @@ func TestARecoveryCompletesNoCoflowThatHadFailed(t *testing.T) {
 	b.check(start())
 	b.check(b.AwaitLeases(b.ctx))
 	b.sealEntrance()
-	b.expectEnd(client.Failed)
-	for id, accept := range map[client.ID]bool{lenient.ID: true, b.register().ID: false} {
-		if _, err := b.job.SealAndWait(b.ctx, id, client.Seal{Tunnels: true, AcceptBroken: accept}); err != nil {
-			t.Error(err)
-		}
-	}
+	b.expectEnd(unwitnessedLoss...)
+	must(b.job.SealAndWait(b.ctx, lenient.ID, client.Seal{Tunnels: true, AcceptBroken: true}))
+	b.sealWithWord(b.register())
 }

@@ -37,7 +37,7 @@ func TestAPooledConnectionOfARemovedHostFailsItsCoflow(t *testing.T) {
 	}
 }
 
-// Bytes that have reached the exit show that the connection had begun, even to a seal that leaves its entrance out.
+// Bytes that have reached the exit show that the connection had begun, and so that the word is wrong.
 func TestAnExitShowsThatAPooledConnectionHadBegun(t *testing.T) {
 	t.Parallel()
 	b := newPoolbed(t, 0)
@@ -47,11 +47,8 @@ func TestAnExitShowsThatAPooledConnectionHadBegun(t *testing.T) {
 	must(b.Inject(b.ctx, fault.KillAgent, 0))
 	far.Close()
 	time.Sleep(time.Second) // The exit reports what it knows.
-	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Hosts: []string{"h1"}}))
-	time.Sleep(time.Second)
-	if must(b.job.Get(b.ctx, b.coflow.ID)).State == client.Complete {
-		t.Error("the coflow is complete, and its last byte was never read")
-	}
+	must(b.job.Seal(b.ctx, b.coflow.ID, client.Seal{Tunnels: true, Received: true}))
+	b.expectFailure("accept broken connections")
 }
 
 // dialUnheard cuts the entrance off from the coordinators, and opens a connection that has yet to carry a byte.

@@ -108,7 +108,7 @@ func TestSealClosesTheEntranceAndSparesConnections(t *testing.T) {
 		t.Errorf("the coflow is %v with a connection half open", state)
 	}
 	near.Close()
-	must(b.job.Wait(b.ctx, b.coflow.ID))
+	b.awaitAllRead(b.coflow)
 }
 
 func TestWhatBreaksIsReset(t *testing.T) {
@@ -240,7 +240,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	}
 
 	token := b.Secrets.TenantTokens[cluster.DefaultTenant]
-	named := must(b.job.Register(b.ctx, client.Registration{Name: "a"}))
+	named := must(b.job.Register(b.ctx, client.Registration{Name: "a", Entrances: []string{"h0"}}))
 	for _, c := range [][4]string{
 		{"hello", "", "", `"ports":[{"first":8080,"last":8080}]`},
 		{"hello", "guess", "", "bad_token"},

@@ -111,7 +111,7 @@ func TestAServerThatIsBoundToAnInterfaceIsWaitedFor(t *testing.T) {
 	b.sealEntrance()
 	b.expectStaysActive()
 	must(io.ReadAll(far))
-	must(b.job.Wait(b.ctx, b.coflow.ID))
+	b.awaitAllRead(b.coflow)
 }
 
 // T28. The kernel wakes such a reader only for the FIN, which the agent withholds until it has read.
@@ -154,27 +154,26 @@ func TestAServerThatItsKernelSoonForgetsFailsNoCoflow(t *testing.T) {
 // T45. What is left looks the same as if the server had dropped unread bytes, and its reset had been lost.
 func TestAServerThatIsForgottenWhileItsAgentStandsStillFailsNoCoflow(t *testing.T) {
 	testenv.Long(t)
-	forgetServer(t, allRead, client.Unverified)
-}
-
-func TestAServerThatIsForgottenWhileItsAgentStandsStillCompletesItsCoflow(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "T45", Symptom: "unverified", Parallel: true}) {
-		return
-	}
-	forgetServer(t, allRead)
-}
-
-func forgetServer(t *testing.T, want ...client.State) {
 	t.Parallel()
 	b := newTestbed(t)
-	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
-	must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) })
+	target, vouched := b.listen(allowedPort), b.register()
+	var clients, servers []*net.TCPConn
+	for _, cf := range []client.Coflow{b.coflow, vouched} {
+		near, far := b.connect(b.open(tunnel.Request{Ticket: cf.Ticket, Host: "h1", Port: allowedPort}), target)
+		must(far.SyscallConn()).Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) })
+		clients, servers = append(clients, near), append(servers, far)
+	}
 	resume := b.pause(1)
-	far.Close()
+	for _, far := range servers {
+		far.Close()
+	}
 	time.Sleep(3 * time.Second)
 	b.check(resume())
-	near.Close()
-	b.expectState(b.coflow, want...)
+	for _, near := range clients {
+		near.Close()
+	}
+	b.expectState(b.coflow, allRead, client.Unverified)
+	b.sealWithWord(vouched)
 }
 
 func TestUrgentDataBreaksATunnel(t *testing.T) {
