@@ -7,5 +7,5 @@ import (
 )
 
 func TestSavedFilesArePinned(t *testing.T) {
-	compattest.PinJSON(t, "state", compattest.Filled[state]())
+	compattest.PinJSON(t, "state", compattest.Filled[state](), "FencesBegan")
 }

@@ -174,6 +174,7 @@ type Ticket struct {
 	Width     uint32 // ports that the job stated, or 0
 	Inherited Bytes  // busiest-port service taken over from an earlier attempt of the same work
 	Life      Life   // of the cluster that signed it, or 0 in a ticket that an agent has made for itself
+	Branch    Branch // of the tenant's number, if the ticket has a Life
 	Token     uint64 // in a standing ticket, the fingerprint of the token that asked for it; otherwise 0
 	Epoch     uint64 // in a standing ticket, the last in which it holds whatever a restore has undone; 0 if it does not say
 

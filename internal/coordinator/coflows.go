@@ -414,7 +414,7 @@ func (s coflowService) GetStandingTicket(ctx context.Context, request *apiv1.Get
 	}
 	tenant, _ := setup.Tenant(id)
 	standing := coflow.StandingTicket(id, tenant.Weight)
-	standing.Life = setup.Life()
+	standing.Life, standing.Branch = setup.Life(), setup.Forks.OfTenant(id)
 	token, err := callOf(ctx).revocableToken(setup)
 	if err != nil {
 		return nil, err

@@ -127,7 +127,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	if err != nil {
 		return nil, err
 	}
-	issued, err := s.node.Trust.CertifyAgent(self.Name, self.Number, request.Key)
+	issued, err := s.node.Trust.CertifyAgent(self.Name, self.Number, setup.Forks.OfHost(self.Number), request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -206,12 +206,8 @@ func (s enrolmentService) Renew(ctx context.Context, request *apiv1.RenewRequest
 	if err := s.confirm(ctx); err != nil { // A deposed leader could renew a host that has been removed.
 		return nil, err
 	}
-	setup := s.Setup()
 	renewal := trust.Renewal{Certificate: request.Certificate, Key: request.Key, Signature: request.Signature, Now: request.Now}
-	issued, err := s.node.Trust.AnswerRenewal(renewal, func(id trust.Identity) bool {
-		h, known := setup.Host(id.Host)
-		return known && h.Name == id.Name
-	})
+	issued, err := s.node.Trust.AnswerRenewal(renewal, s.isMember)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}

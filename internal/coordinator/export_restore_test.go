@@ -6,7 +6,10 @@ import (
 )
 
 // BackUpState returns what puts the registry back as it is now, in a new epoch and era.
-func (c *Coordinator) BackUpState() (restore func() error) {
+func (c *Coordinator) BackUpState() (restore func() error) { return c.BackUpStateFor(replica.Era) }
+
+// BackUpStateFor is like BackUpState, for restores by another clock.
+func (c *Coordinator) BackUpStateFor(era func() uint64) (restore func() error) {
 	defer c.state.lock()()
 	data := c.state.registry.Snapshot().Encode()
 	return func() error {
@@ -14,7 +17,9 @@ func (c *Coordinator) BackUpState() (restore func() error) {
 		if err != nil {
 			return err
 		}
-		_, err = r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: c.Setup().Epoch + 1, Era: replica.Era()})
+		first := restoration(r.Setup(), era())
+		first.Epoch = c.Setup().Epoch + 1
+		_, err = r.Apply(wallTime(), first)
 		defer c.state.lock()()
 		c.state.registry = r
 		c.state.publish()

@@ -62,7 +62,7 @@ func (c *Coordinator) firstCommand(ctx context.Context) registry.Configure {
 	first.Life = coflow.Life(first.Epoch)
 	if slices.ContainsFunc(members, (*apiv1.Member).GetFormedBefore) {
 		c.log.Warn("forming the cluster anew from its configuration, as no member has any data; to get the old one back, restore a backup")
-		first.Era = replica.Era()
+		first.Era, first.Branch = replica.Era(), newBranch()
 	}
 	return first
 }
@@ -77,7 +77,7 @@ func (t *term) regainAgents() error {
 		return nil
 	}
 	t.log.Warn("the data directory is older than a cluster that this member has been part of since; going on from it as from a backup")
-	_, err := t.propose(t.ctx, registry.Configure{Revision: setup.Revision, Epoch: max(newEpoch(), t.formed.epoch+1), Era: replica.Era()})
+	_, err := t.propose(t.ctx, registry.Configure{Revision: setup.Revision, Epoch: max(newEpoch(), t.formed.epoch+1), Era: replica.Era(), Branch: newBranch()})
 	return err
 }
 

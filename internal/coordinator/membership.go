@@ -178,7 +178,7 @@ func Refound(ctx context.Context, node *config.Node[config.Coordinator], backup 
 		if r.Setup().Revision == 0 {
 			return fmt.Errorf("%w: this member never received the registry: use another, or restore a backup", replica.ErrRefused)
 		}
-		_, err := r.Apply(wallTime(), registry.Configure{Revision: r.Setup().Revision, Epoch: max(newEpoch(), r.Setup().Epoch+1), Era: eraAfterLoss(r.Setup(), era), Protocol: compat.Newest})
+		_, err := r.Apply(wallTime(), restoration(r.Setup(), era))
 		if err == nil { // Their names may have been used again since, and a new leader would keep them for a whole retain-for.
 			_, err = r.Apply(wallTime(), registry.Expire{SpareQueued: true})
 		}

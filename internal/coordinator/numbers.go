@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/note"
 )
@@ -21,6 +22,8 @@ import (
 //
 // They may be ahead all the same, if the clock was wrong or an earlier build gave them out. Each member then notes how far
 // they have come, apart from its log. A leader whose registry is behind its note skips the numbers in between.
+//
+// A wrong clock on a machine with no note can still repeat a number. That gives nobody another's identity: see coflow.Branch.
 
 const (
 	numbersName = "numbers"
@@ -49,6 +52,15 @@ func awaitNumbers(ctx context.Context, before *registry.Setup, change *registry.
 	}
 	return nil
 }
+
+// restoration is the first command after a restore, by a clock that shows some era.
+func restoration(s *registry.Setup, era uint64) registry.Configure {
+	return registry.Configure{
+		Revision: s.Revision, Epoch: max(newEpoch(), s.Epoch+1), Era: eraAfterLoss(s, era), Branch: newBranch(), Protocol: compat.Newest,
+	}
+}
+
+func newBranch() coflow.Branch { return coflow.Branch(max(rand.Uint64(), 1)) }
 
 // eraAfterLoss returns the era for a restore. If the registry's numbers show that the clock is behind, the lost ones are just
 // above them, and only a long and random step avoids those.

@@ -161,14 +161,15 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	endorsed, err := t.node.Trust.EndorseQuotaKey(quota.Key, template, time.Now())
 	return &apiv1.Quota{
 		FirstId: uint64(quota.First), Slots: uint32(quota.Slots), Lifetime: durationpb.New(c.quotaLifetime()), EndorsedKey: endorsed,
-		Tenant: uint32(tenant), TenantName: named.Name, Weight: template.Weight, Life: uint64(template.Life),
+		Tenant: uint32(tenant), TenantName: named.Name, Weight: template.Weight, Life: uint64(template.Life), Branch: uint64(template.Branch),
 	}, err
 }
 
-// isMember reports whether a pass was that of the agent of one of the cluster's hosts.
+// isMember reports whether a certificate or a pass is that of the agent of one of the cluster's hosts.
 func (c *Coordinator) isMember(id trust.Identity) bool {
-	host, listed := c.Setup().Host(id.Host)
-	return id.Role == trust.Agent && listed && host.Name == id.Name
+	setup := c.Setup()
+	host, listed := setup.Host(id.Host)
+	return id.Role == trust.Agent && listed && host.Name == id.Name && id.Branch == setup.Forks.OfHost(id.Host)
 }
 
 var errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over"))

@@ -28,7 +28,7 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		err = invalid("provisional ticket: %v", bad)
 	case claims.Life != setup.Life():
 		err = invalid("provisional ticket: it belongs to another life of the cluster: register again, and repeat its flows")
-	case claims.Tenant != tenant:
+	case claims.Tenant != tenant || claims.Branch != setup.Forks.OfTenant(tenant):
 		err = invalid("provisional ticket: it is another tenant's")
 	}
 	hosts, _ := hostsNamed(setup, request.Hosts) // The ticket holds even if one of the stated hosts has left since.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // firstRestore is the era from which ten numbers were given out, and then lost.
@@ -13,14 +12,6 @@ const firstRestore = 1_000_000
 // D60.
 func TestARestoreWhoseClockIsBehindItsBackupRepeatsNoNumber(t *testing.T) {
 	expectNewNumbersAfter(t, firstRestore, firstRestore-3600)
-}
-
-// The backup is from before the first restore, so nothing shows that the clock is behind.
-func TestARestoreWhoseClockShowsTheTimeOfALostOneRepeatsNoNumber(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "D60", Symptom: "is a lost one"}) {
-		return
-	}
-	expectNewNumbersAfter(t, firstRestore+5)
 }
 
 func expectNewNumbersAfter(t *testing.T, restores ...uint64) {

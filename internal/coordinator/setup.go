@@ -71,8 +71,12 @@ func (c *Coordinator) identifyAgent(state tls.ConnectionState) (coflow.Host, err
 	if err != nil {
 		return 0, err
 	}
-	if h, known := c.Setup().Host(id.Host); known && h.Name != id.Name {
+	setup := c.Setup()
+	switch h, known := setup.Host(id.Host); {
+	case known && h.Name != id.Name:
 		return 0, fmt.Errorf("%w: number %d belongs to host %s, and not to %s", trust.ErrImpostor, id.Host, h.Name, id.Name)
+	case (known || id.Host >= setup.NextHost()) && id.Branch != setup.Forks.OfHost(id.Host): // The directory tells any other that it is revoked.
+		return 0, fmt.Errorf("%w: a restore has undone %v: have it join again", trust.ErrImpostor, id)
 	}
 	return id.Host, nil
 }
@@ -163,7 +167,7 @@ func versionOf(s *registry.Setup) wire.SetupVersion {
 func (c *Coordinator) directory() wire.Directory {
 	s := c.Setup()
 	d := wire.Directory{Version: versionOf(s), Settings: s.Settings, NextHost: s.NextHost(), NextTenant: s.NextTenant()}
-	d.Life, d.Unlinked = s.Life(), uint8(c.unlinked())
+	d.Life, d.Forks, d.Unlinked = s.Life(), s.Forks, uint8(c.unlinked())
 	if s.Era != 0 {
 		d.ListsStandIns, d.StandIns = true, standIns(s)
 	}

@@ -103,7 +103,7 @@ func appendBody(dst []byte, c Contents) []byte {
 		record.Acks = append(record.Acks, &storev1.CoflowAcks{Received: s.Logs[0], Sent: s.Logs[1], Complete: s.Complete, Ticket: &storev1.Ticket{
 			Coflow: uint64(t.Coflow), Tenant: uint32(t.Tenant), Weight: t.Weight, Width: t.Width, Inherited: int64(t.Inherited), Life: uint64(t.Life), Token: t.Token,
 			Turnover: t.Turnover, Arrival: uint64(t.Arrival), Quota: uint64(t.Origin.Quota), Home: uint32(t.Origin.Home),
-			AnyEntrance: t.Connections, Epoch: t.Epoch,
+			AnyEntrance: t.Connections, Epoch: t.Epoch, Branch: uint64(t.Branch),
 		}})
 	}
 	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, &record) // No field is required or validated.
@@ -120,7 +120,7 @@ func parseBody(body []byte) (c Contents, err error) {
 		c.Acks = append(c.Acks, host.SavedAcks{Logs: [2][]byte{s.Received, s.Sent}, Complete: s.Complete, Ticket: coflow.Ticket{
 			Coflow: coflow.ID(t.GetCoflow()), Tenant: coflow.Tenant(t.GetTenant()), Weight: t.GetWeight(), Width: t.GetWidth(),
 			Inherited: coflow.Bytes(t.GetInherited()), Life: coflow.Life(t.GetLife()), Token: t.GetToken(), Epoch: t.GetEpoch(),
-			Turnover: t.GetTurnover(), Arrival: coflow.Arrival(t.GetArrival()),
+			Turnover: t.GetTurnover(), Arrival: coflow.Arrival(t.GetArrival()), Branch: coflow.Branch(t.GetBranch()),
 			Origin: coflow.Origin{Quota: coflow.ID(t.GetQuota()), Home: coflow.Host(t.GetHome())}, Connections: t.GetAnyEntrance() || len(t.GetEntrances()) > 0,
 		}})
 	}

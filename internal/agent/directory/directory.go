@@ -100,7 +100,7 @@ func (d *View) IsRevoked(h coflow.Host) bool {
 // CheckRevoked refuses the certificate of a revoked host, and one whose number now belongs to another.
 func (d *View) CheckRevoked(peer trust.Identity) error {
 	switch e, known := d.byNumber[peer.Host]; {
-	case d.IsRevoked(peer.Host):
+	case d.IsRevoked(peer.Host) || d.NextHost != 0 && peer.Branch != d.Forks.OfHost(peer.Host):
 		return fmt.Errorf("%w: the certificate of %v has been revoked", trust.ErrImpostor, peer)
 	case known && e.Name != peer.Name:
 		return fmt.Errorf("%w: number %d belongs to host %s, and not to %s", trust.ErrImpostor, peer.Host, e.Name, peer.Name)
@@ -111,7 +111,7 @@ func (d *View) CheckRevoked(peer trust.Identity) error {
 // CheckAccess refuses the tickets of a tenant that was removed or undone, and the standing tickets of a revoked token.
 func (d *View) CheckAccess(t coflow.Ticket) error {
 	switch {
-	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant:
+	case !d.tenants[t.Tenant] && t.Tenant < d.NextTenant || d.NextTenant != 0 && t.Life != 0 && t.Branch != d.Forks.OfTenant(t.Tenant):
 		return fmt.Errorf("%w: its tenant has been revoked", wire.Denied)
 	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortFingerprint(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
@@ -124,5 +124,5 @@ func (d *View) CheckAccess(t coflow.Ticket) error {
 // SameAccess reports whether CheckAccess is sure to answer as that of an older view did.
 func (d *View) SameAccess(old *View) bool {
 	return d.NextTenant == old.NextTenant && maps.Equal(d.tenants, old.tenants) && slices.Equal(d.RevokedTokens, old.RevokedTokens) &&
-		d.Version.Epoch == old.Version.Epoch && d.ListsStandIns == old.ListsStandIns && slices.Equal(d.StandIns, old.StandIns)
+		slices.Equal(d.Forks, old.Forks) && d.Version.Epoch == old.Version.Epoch && d.ListsStandIns == old.ListsStandIns && slices.Equal(d.StandIns, old.StandIns)
 }

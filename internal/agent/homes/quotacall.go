@@ -44,7 +44,8 @@ func (c *QuotaCall) Given(host coflow.Host) *home.Quota {
 	}
 	return &home.Quota{
 		Template: coflow.Ticket{
-			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life), Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: host},
+			Tenant: coflow.Tenant(q.Tenant), Weight: q.Weight, Life: coflow.Life(q.Life), Branch: coflow.Branch(q.Branch),
+			Origin: coflow.Origin{Quota: coflow.ID(q.FirstId), Home: host},
 		},
 		Slots: int(q.Slots), Lifetime: q.Lifetime.AsDuration(), Key: trust.NewQuotaKey(c.private, q.EndorsedKey),
 	}

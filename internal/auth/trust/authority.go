@@ -85,7 +85,7 @@ func (a *Authority) PEM() []byte { return certificatePEM(a.cert.Raw) }
 // curl and browsers will accept it, and it also gets the authority's key, with which it admits hosts and signs tickets.
 func (a *Authority) Issue(role Role, name string, host coflow.Host, addresses ...string) (Credentials, error) {
 	key := newKey()
-	der, err := a.certify(Identity{a.Cluster(), role, name, host}, &key.PublicKey, addresses)
+	der, err := a.certify(Identity{a.Cluster(), role, name, host, 0}, &key.PublicKey, addresses)
 	if err != nil {
 		return Credentials{}, err
 	}

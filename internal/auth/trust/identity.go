@@ -29,10 +29,11 @@ const (
 
 // An Identity is what a node's certificate says of it. Addresses are no part of it, so nodes may move or sit behind proxies.
 type Identity struct {
-	Cluster string      `json:"cluster"`
-	Role    Role        `json:"role"`
-	Name    string      `json:"name"`
-	Host    coflow.Host `json:"host"` // of an agent
+	Cluster string        `json:"cluster"`
+	Role    Role          `json:"role"`
+	Name    string        `json:"name"`
+	Host    coflow.Host   `json:"host"`                    // of an agent
+	Branch  coflow.Branch `json:"branch,omitempty,string"` // of that number
 }
 
 func (id Identity) String() string {
@@ -54,17 +55,22 @@ func CheckName(name string) error {
 
 const uriScheme = "shufflefair"
 
-// uri is the identity as it stands in a certificate: shufflefair:CLUSTER/ROLE/NAME/HOST.
+// uri is the identity as it stands in a certificate: shufflefair:CLUSTER/ROLE/NAME/HOST, and then /BRANCH unless that is 0.
 func (id Identity) uri() *url.URL {
-	return &url.URL{Scheme: uriScheme, Opaque: fmt.Sprintf("%s/%s/%s/%d", id.Cluster, id.Role, id.Name, id.Host)}
+	path := fmt.Sprintf("%s/%s/%s/%d", id.Cluster, id.Role, id.Name, id.Host)
+	if id.Branch != 0 {
+		path += fmt.Sprint("/", id.Branch)
+	}
+	return &url.URL{Scheme: uriScheme, Opaque: path}
 }
 
 func identify(cert *x509.Certificate) (Identity, error) {
 	if len(cert.URIs) == 1 && cert.URIs[0].Scheme == uriScheme {
-		if part := strings.Split(cert.URIs[0].Opaque, "/"); len(part) == 4 {
-			host, err := strconv.ParseUint(part[3], 10, 32)
-			if role := Role(part[1]); err == nil && (role == Agent || role == Coordinator) {
-				return Identity{Cluster: part[0], Role: role, Name: part[2], Host: coflow.Host(host)}, nil
+		if part := strings.Split(cert.URIs[0].Opaque+"/0", "/"); len(part) == 5 || len(part) == 6 {
+			host, badHost := strconv.ParseUint(part[3], 10, 32)
+			branch, badBranch := strconv.ParseUint(part[4], 10, 64)
+			if role := Role(part[1]); badHost == nil && badBranch == nil && (role == Agent || role == Coordinator) {
+				return Identity{part[0], role, part[2], coflow.Host(host), coflow.Branch(branch)}, nil
 			}
 		}
 	}

@@ -25,6 +25,9 @@ func scopeOf(t coflow.Ticket) (scope []byte) {
 	} {
 		scope = binary.BigEndian.AppendUint64(scope, n)
 	}
+	if t.Branch != 0 {
+		scope = binary.BigEndian.AppendUint64(scope, uint64(t.Branch))
+	}
 	return scope
 }
 

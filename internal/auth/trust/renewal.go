@@ -57,9 +57,9 @@ func parseKey(key []byte) (*ecdsa.PublicKey, error) {
 }
 
 // CertifyAgent issues a host a certificate for an Applicant's key. Only a coordinator can.
-func (n *Node) CertifyAgent(name string, host coflow.Host, key []byte) (Issuance, error) {
+func (n *Node) CertifyAgent(name string, host coflow.Host, branch coflow.Branch, key []byte) (Issuance, error) {
 	k := n.current()
-	return k.issue(Identity{k.id.Cluster, Agent, name, host}, key, nil)
+	return k.issue(Identity{k.id.Cluster, Agent, name, host, branch}, key, nil)
 }
 
 func (k *keyring) issue(id Identity, key []byte, addresses []string) (Issuance, error) {

@@ -24,25 +24,27 @@ import (
 //	key          32 bytes   the ticket key, which is its own id
 //	key expiry    8 bytes
 //	endorsement  ASN.1      ECDSA, of the key, its expiry and its scope, by the cluster's authority
-//	extension    35 bytes   arrival 8, quota 8, home 4, connections 1, and 14 more; what is missing at the end reads as zeros
+//	extension    37 bytes   arrival 8, quota 8, home 4, flags 1, branch 8, epoch 8; what is missing at the end reads as zeros
 //
 // Only a standing ticket has a token. A coflow's has its turnover in the first 4 bytes of that place.
-// If it has an epoch, then hasEpoch and those 8 bytes follow the home. An older ticket for connections may list hosts there instead.
+// The branch and the epoch are there only if their flags are set. An older ticket for connections may list hosts in their place.
 //
 // Since a ticket carries its key, a coordinator can change keys at any moment and tell nobody. A coordinator's key has no
 // scope, and may sign any ticket. That of a home is in quota.go.
 const (
 	ticketPrefix  = "sft1"
 	claimsSize    = 56
-	extensionSize = 35
+	extensionSize = 37
 	signedSize    = claimsSize + ed25519.SignatureSize
 	keySize       = ed25519.PublicKeySize + 8
-	hasEpoch      = 2
+
+	// These are the flags.
+	opensConnections, hasEpoch, hasBranch = 1, 2, 4
 
 	endorsementLabel = "shufflefair ticket key"
 
 	// MaxTicket bounds a ticket's length.
-	MaxTicket = 360
+	MaxTicket = 364
 )
 
 const (
@@ -78,13 +80,20 @@ func (c claims) pack() []byte {
 		b = order.AppendUint64(b, n)
 	}
 	b = order.AppendUint32(b, uint32(t.Origin.Home))
-	if t.Epoch != 0 {
-		return order.AppendUint64(append(b, hasEpoch), t.Epoch)
-	}
+	flags := len(b)
+	b = append(b, 0)
 	if t.Connections {
-		return append(b, 1)
+		b[flags] |= opensConnections
 	}
-	return append(b, 0)
+	if t.Branch != 0 {
+		b[flags] |= hasBranch
+		b = order.AppendUint64(b, uint64(t.Branch))
+	}
+	if t.Epoch != 0 {
+		b[flags] |= hasEpoch
+		b = order.AppendUint64(b, t.Epoch)
+	}
+	return b
 }
 
 func unpackClaims(signed []byte) claims {
@@ -101,10 +110,13 @@ func unpackClaims(signed []byte) claims {
 	}
 	expiry := int64(next(8))
 	t.Arrival, t.Origin = coflow.Arrival(next(8)), coflow.Origin{Quota: coflow.ID(next(8)), Home: coflow.Host(next(4))}
-	if kind := next(1); kind == hasEpoch {
+	flags := next(1)
+	t.Connections = flags&opensConnections != 0 || flags == 0 && padded[at] != 0
+	if flags&hasBranch != 0 {
+		t.Branch = coflow.Branch(next(8))
+	}
+	if flags&hasEpoch != 0 {
 		t.Epoch = next(8)
-	} else {
-		t.Connections = kind != 0 || padded[at] != 0
 	}
 	if !t.Coflow.Standing() {
 		t.Token, t.Turnover = 0, uint32(t.Token>>32)

@@ -305,7 +305,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 func (s *Setup) Ticket(c Coflow) coflow.Ticket {
 	tenant, _ := s.Tenant(c.Tenant)
 	return coflow.Ticket{
-		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(),
+		Coflow: c.ID, Tenant: c.Tenant, Weight: tenant.Weight, Width: c.Width, Inherited: c.Inherited, Life: s.Life(), Branch: s.Forks.OfTenant(c.Tenant),
 		Turnover: uint32(c.Turnover), Arrival: c.Arrival, Connections: c.HasEntrance,
 	}
 }

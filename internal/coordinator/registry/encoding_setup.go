@@ -13,7 +13,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 	out := &storev1.Configure{
 		Revision: c.Revision, Epoch: c.Epoch, Protocol: uint32(c.Protocol), Admins: each(c.Admins, encodeToken),
 		Generation: c.Generation, Life: uint64(c.Life), Era: c.Era, Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
-		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts),
+		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts), Branch: uint64(c.Branch),
 	}
 	if s := c.Settings; s != nil {
 		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), Mode: uint32(s.Mode)}
@@ -53,7 +53,7 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	c := Configure{
 		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
 		Generation: in.Generation, Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
-		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts),
+		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts), Branch: coflow.Branch(in.Branch),
 	}
 	if s := in.Settings; s != nil {
 		c.Settings = &coflow.Settings{
@@ -89,12 +89,16 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 }
 
 func encodeSetup(s *Setup) *storev1.Configure {
-	return encodeConfigure(Configure{
+	out := encodeConfigure(Configure{
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
 		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
 		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls, Uplinks: &s.Uplinks,
 	})
+	out.Forks = each(s.Forks, func(f coflow.Fork) *storev1.Fork {
+		return &storev1.Fork{Branch: uint64(f.Branch), FirstHost: uint32(f.FirstHost), FirstTenant: uint32(f.FirstTenant)}
+	})
+	return out
 }
 
 func (d *decoder) setup(in *storev1.Configure) *Setup {
@@ -108,6 +112,9 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
 		life: c.Life, Era: c.Era, Generation: c.Generation, Revoked: *cmp.Or(c.Revoked, new([]Expiry)), Calls: c.Calls,
 		Uplinks: *cmp.Or(c.Uplinks, new([]Uplink)),
+		Forks: each(in.Forks, func(f *storev1.Fork) coflow.Fork {
+			return coflow.Fork{Branch: coflow.Branch(f.Branch), FirstHost: coflow.Host(f.FirstHost), FirstTenant: coflow.Tenant(f.FirstTenant)}
+		}),
 	}
 }
 

@@ -82,7 +82,8 @@ type Setup struct {
 	Expiries   []Expiry
 	Revoked    []Expiry // the tokens that have been revoked, each until the last ticket that it got has expired
 	Issuers    []Issuer
-	Calls      []AdminCall // oldest first
+	Calls      []AdminCall  // oldest first
+	Forks      coflow.Forks // one for each loss of history
 
 	// These keep the IDs of removed tenants and hosts from being used again, since tickets and certificates still name them.
 	// The highest is enough for that, but an earlier build's snapshot lists them all.
@@ -211,6 +212,7 @@ type Configure struct {
 	// Era says that IDs and numbers may have been given out which the registry does not know. It counts seconds, and is
 	// taken if it is higher. The numbers of hosts and tenants then go on from it, and coflows' IDs from Era<<eraBits.
 	Era      uint64
+	Branch   coflow.Branch   // goes with an Era, and begins at the next numbers
 	Protocol compat.Protocol // taken if it is higher; every member must speak it
 	Settings *coflow.Settings
 	Limits   *Limits
@@ -310,6 +312,9 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.FormerTenants = highest(s.FormerTenants, c.RemoveTenants)
 	next.Hosts = amend(s.Hosts, c.Hosts, c.RemoveHosts)
 	next.FormerHosts = highest(s.FormerHosts, c.RemoveHosts)
+	if c.Branch != 0 {
+		next.Forks = append(slices.Clip(s.Forks), coflow.Fork{Branch: c.Branch, FirstHost: next.NextHost(), FirstTenant: next.NextTenant()})
+	}
 	return &next, next.index()
 }
 

@@ -133,6 +133,7 @@ type Directory struct {
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
 	NextHost   coflow.Host
 	NextTenant coflow.Tenant
+	Forks      coflow.Forks // They tell the holder of a number from one that a restore has undone.
 	// KeepsAlive means nothing. The signatures of the directories that agents of protocol 13 have stored cover it.
 	KeepsAlive bool
 	// ListsStandIns says that the cluster has lost history, and with it perhaps the stand-ins that some JWTs' tickets name.
@@ -188,6 +189,11 @@ func (d *Directory) walk(f *fields) {
 	boolean(f, 16, &d.KeepsAlive)
 	boolean(f, 17, &d.ListsStandIns)
 	list(f, 18, &d.StandIns, func(fingerprint *uint64, f *fields) { integer(f, 1, fingerprint) })
+	list(f, 19, (*[]coflow.Fork)(&d.Forks), func(fork *coflow.Fork, f *fields) {
+		integer(f, 1, &fork.Branch)
+		integer(f, 2, &fork.FirstHost)
+		integer(f, 3, &fork.FirstTenant)
+	})
 }
 
 // A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.

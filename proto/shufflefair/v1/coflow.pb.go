@@ -1807,6 +1807,7 @@ type Quota struct {
 	Weight        float64 `protobuf:"fixed64,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	Life          uint64  `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
 	TenantName    string  `protobuf:"bytes,8,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	Branch        uint64  `protobuf:"fixed64,9,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1896,13 @@ func (x *Quota) GetTenantName() string {
 		return x.TenantName
 	}
 	return ""
+}
+
+func (x *Quota) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
 }
 
 type QuotaNews struct {
@@ -2273,7 +2281,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\bturnover\x18\b \x01(\rR\bturnover\"p\n" +
 	"\x12LeaseQuotaResponse\x12+\n" +
 	"\x05quota\x18\x01 \x01(\v2\x15.shufflefair.v1.QuotaR\x05quota\x12-\n" +
-	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\xf7\x01\n" +
+	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\x8f\x02\n" +
 	"\x05Quota\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x125\n" +
@@ -2283,7 +2291,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04life\x18\a \x01(\x04R\x04life\x12\x1f\n" +
 	"\vtenant_name\x18\b \x01(\tR\n" +
-	"tenantName\"_\n" +
+	"tenantName\x12\x16\n" +
+	"\x06branch\x18\t \x01(\x06R\x06branch\"_\n" +
 	"\tQuotaNews\x12\x1a\n" +
 	"\brecalled\x18\x01 \x01(\bR\brecalled\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1a\n" +

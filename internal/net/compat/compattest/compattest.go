@@ -133,7 +133,7 @@ func writeSamples(path string, samples []sample) error {
 }
 
 // PinJSON pins a type that package json encodes.
-func PinJSON[T any](t *testing.T, name string, example T) {
+func PinJSON[T any](t *testing.T, name string, example T, dropped ...string) {
 	encode := func(value T) []byte {
 		text, err := json.Marshal(value)
 		if err != nil {
@@ -144,7 +144,7 @@ func PinJSON[T any](t *testing.T, name string, example T) {
 	Pin(t, name, example, encode, func(text []byte) (value T, err error) {
 		err = json.Unmarshal(text, &value)
 		return value, err
-	})
+	}, dropped...)
 }
 
 // PinGob pins a type that package gob encodes.

@@ -232,6 +232,7 @@ type Ticket struct {
 	AnyEntrance   bool                   `protobuf:"varint,13,opt,name=any_entrance,json=anyEntrance" json:"any_entrance,omitempty"`
 	Entrances     []byte                 `protobuf:"bytes,14,opt,name=entrances" json:"entrances,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,15,opt,name=epoch" json:"epoch,omitempty"`
+	Branch        uint64                 `protobuf:"fixed64,16,opt,name=branch" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *Ticket) GetEntrances() []byte {
 func (x *Ticket) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Ticket) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
 	}
 	return 0
 }
@@ -512,7 +520,7 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\fR\breceived\x12\x12\n" +
 	"\x04sent\x18\x03 \x01(\fR\x04sent\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\xeb\x02\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\x83\x03\n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x16\n" +
@@ -528,7 +536,8 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x04home\x18\f \x01(\rR\x04home\x12!\n" +
 	"\fany_entrance\x18\r \x01(\bR\vanyEntrance\x12\x1c\n" +
 	"\tentrances\x18\x0e \x01(\fR\tentrances\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epochJ\x04\b\t\x10\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06branch\x18\x10 \x01(\x06R\x06branchJ\x04\b\t\x10\n" +
 	"BLZEgithub.com/shufflefair/shufflefair/proto/shufflefair/store/v1;storev1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (

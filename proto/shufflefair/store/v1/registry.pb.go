@@ -2288,6 +2288,9 @@ type Configure struct {
 	Revoked       *Expiries              `protobuf:"bytes,18,opt,name=revoked" json:"revoked,omitempty"`
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
 	Uplinks       *Uplinks               `protobuf:"bytes,30,opt,name=uplinks" json:"uplinks,omitempty"`
+	// A command may begin a branch, and a snapshot has the forks of all.
+	Branch        uint64  `protobuf:"fixed64,31,opt,name=branch" json:"branch,omitempty"`
+	Forks         []*Fork `protobuf:"bytes,32,rep,name=forks" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2465,80 @@ func (x *Configure) GetUplinks() *Uplinks {
 	return nil
 }
 
+func (x *Configure) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
+func (x *Configure) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branch        uint64                 `protobuf:"fixed64,1,opt,name=branch" json:"branch,omitempty"`
+	FirstHost     uint32                 `protobuf:"varint,2,opt,name=first_host,json=firstHost" json:"first_host,omitempty"`
+	FirstTenant   uint32                 `protobuf:"varint,3,opt,name=first_tenant,json=firstTenant" json:"first_tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Fork) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
+func (x *Fork) GetFirstHost() uint32 {
+	if x != nil {
+		return x.FirstHost
+	}
+	return 0
+}
+
+func (x *Fork) GetFirstTenant() uint32 {
+	if x != nil {
+		return x.FirstTenant
+	}
+	return 0
+}
+
 type Uplinks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Uplink              `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
@@ -2471,7 +2548,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2560,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2573,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2517,7 +2594,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2606,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2619,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2570,7 +2647,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2659,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2672,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2625,7 +2702,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2714,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2727,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2705,7 +2782,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2794,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2807,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2810,7 +2887,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2899,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2912,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2902,7 +2979,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2991,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3004,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Host) GetId() uint32 {
@@ -3030,7 +3107,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3119,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3132,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -3077,7 +3154,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3166,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3179,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -3135,7 +3212,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3224,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3237,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3181,7 +3258,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3270,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3283,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3232,7 +3309,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3321,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3334,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3281,7 +3358,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3370,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3383,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Issuer) GetName() string {
@@ -3363,7 +3440,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3452,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3465,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3428,7 +3505,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3517,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3530,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3473,7 +3550,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3562,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3575,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3548,7 +3625,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3637,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3650,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3720,7 +3797,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3809,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3822,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -3774,7 +3851,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3863,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3876,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3856,7 +3933,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3945,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3958,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -4065,7 +4142,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4154,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4167,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -4175,7 +4252,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4264,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4277,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Caller) GetId() uint64 {
@@ -4242,7 +4319,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4331,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4344,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4465,7 +4542,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
 	"spareEnded\x12#\n" +
-	"\rmax_forgotten\x18\x03 \x01(\x03R\fmaxForgotten\"\xf9\x06\n" +
+	"\rmax_forgotten\x18\x03 \x01(\x03R\fmaxForgotten\"\xc3\a\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -4489,7 +4566,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"generation\x128\n" +
 	"\arevoked\x18\x12 \x01(\v2\x1e.shufflefair.store.v1.ExpiriesR\arevoked\x125\n" +
 	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x127\n" +
-	"\auplinks\x18\x1e \x01(\v2\x1d.shufflefair.store.v1.UplinksR\auplinksJ\x04\b\x14\x10\x17\"9\n" +
+	"\auplinks\x18\x1e \x01(\v2\x1d.shufflefair.store.v1.UplinksR\auplinks\x12\x16\n" +
+	"\x06branch\x18\x1f \x01(\x06R\x06branch\x120\n" +
+	"\x05forks\x18  \x03(\v2\x1a.shufflefair.store.v1.ForkR\x05forksJ\x04\b\x14\x10\x17\"`\n" +
+	"\x04Fork\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12\x1d\n" +
+	"\n" +
+	"first_host\x18\x02 \x01(\rR\tfirstHost\x12!\n" +
+	"\ffirst_tenant\x18\x03 \x01(\rR\vfirstTenant\"9\n" +
 	"\aUplinks\x12.\n" +
 	"\x03all\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.UplinkR\x03all\"8\n" +
 	"\x06Uplink\x12\x12\n" +
@@ -4668,7 +4752,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4699,29 +4783,30 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Date)(nil),         // 26: shufflefair.store.v1.Date
 	(*Expire)(nil),       // 27: shufflefair.store.v1.Expire
 	(*Configure)(nil),    // 28: shufflefair.store.v1.Configure
-	(*Uplinks)(nil),      // 29: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 30: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 31: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 32: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 33: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 34: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 35: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 36: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 37: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 38: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 39: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 40: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 41: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 42: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 43: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 44: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 45: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 46: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 47: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 48: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 49: shufflefair.store.v1.Unfinished
-	(*Caller)(nil),       // 50: shufflefair.store.v1.Caller
-	(*SoleCaller)(nil),   // 51: shufflefair.store.v1.SoleCaller
+	(*Fork)(nil),         // 29: shufflefair.store.v1.Fork
+	(*Uplinks)(nil),      // 30: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 31: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 32: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 33: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 34: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 35: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 36: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 37: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 38: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 39: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 40: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 41: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 42: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 43: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 44: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 45: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 46: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 47: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 48: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 49: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 50: shufflefair.store.v1.Unfinished
+	(*Caller)(nil),       // 51: shufflefair.store.v1.Caller
+	(*SoleCaller)(nil),   // 52: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -4753,47 +4838,48 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	22, // 26: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
 	21, // 27: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
 	25, // 28: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	32, // 29: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	33, // 30: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	36, // 31: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	43, // 32: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	34, // 33: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	35, // 34: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	38, // 35: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	40, // 36: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	38, // 37: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	31, // 38: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	29, // 39: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	30, // 40: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	37, // 41: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	39, // 42: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	41, // 43: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	42, // 44: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	44, // 45: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	28, // 46: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	13, // 47: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	48, // 48: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	48, // 49: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	25, // 50: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	12, // 51: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	47, // 52: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	8,  // 53: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	5,  // 54: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	46, // 55: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	3,  // 56: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
-	23, // 57: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
-	48, // 58: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
-	49, // 59: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	15, // 60: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	20, // 61: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	9,  // 62: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	51, // 63: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	50, // 64: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	33, // 29: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	34, // 30: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	37, // 31: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	44, // 32: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	35, // 33: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	36, // 34: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	39, // 35: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	41, // 36: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	39, // 37: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	32, // 38: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	30, // 39: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	29, // 40: shufflefair.store.v1.Configure.forks:type_name -> shufflefair.store.v1.Fork
+	31, // 41: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	38, // 42: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	40, // 43: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	42, // 44: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	43, // 45: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	45, // 46: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	28, // 47: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	13, // 48: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	49, // 49: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	49, // 50: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	25, // 51: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	12, // 52: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	48, // 53: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	8,  // 54: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	5,  // 55: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	47, // 56: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	3,  // 57: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
+	23, // 58: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
+	49, // 59: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
+	50, // 60: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	15, // 61: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	20, // 62: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	9,  // 63: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	52, // 64: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	51, // 65: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4825,7 +4911,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
