@@ -5,11 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
-
-	"github.com/cilium/ebpf"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -22,7 +19,7 @@ import (
 // released is a directory with the binary and the jar of the last release.
 var released = os.Getenv("SHUFFLEFAIR_RELEASED")
 
-// It follows "Upgrading from 0.2.0" in the changelog.
+// It follows "Upgrading" in docs/operations.md, in the middle of a job whose application keeps the last release's jar.
 func TestRunningApplicationsFinishThroughTheUpgrade(t *testing.T) {
 	if released == "" {
 		t.Skip("run 'make test-upgrade', which builds the last release from this clone's history")
@@ -57,12 +54,10 @@ func upgradeUnderSpark(t *testing.T, inPlace bool) {
 	r := start(t, newest, o, nil)
 	r.operate(oldBinary, "doctor", "--wait", "30s")
 	old := r.submit("old", demanding.with(r.Plugin(tenant)).with(oldPlugin))
-	job := Job{"sort", 60_000, 6}
+	job := Job{"sort", 200_000, 6}
 	want := r.run(old, job)
-	oldMaps := r.pinnedMaps()
-	if inPlace == (len(oldMaps) == 0) {
-		t.Fatalf("the old agents have pinned %d maps", len(oldMaps))
-	}
+	counter := map[bool]string{false: "tunnelledBytes", true: "inPlaceBytes"}[inPlace]
+	connections := r.awaitCounter(old, counter, must(old.Stats(r.ctx))(r).RemoteBytes).Counters["connections"]
 
 	r.operate(oldBinary, "backup", filepath.Join(t.TempDir(), "backup"))
 	received := func() coflow.Bytes { return must(o.Network.Counters())(r)[0][coflow.Ingress] }
@@ -76,45 +71,41 @@ func upgradeUnderSpark(t *testing.T, inPlace bool) {
 	}()
 	r.await("a shuffle", func() bool { return received() > before+2*coflow.MB })
 	restart := must(r.Inject(r.ctx, fault.KillCoordinators, 0))(r)
-	if len(ended) > 0 {
-		t.Fatal("the job ended before the upgrade began")
-	}
 	binaries.install(t, "c", newBinary)
-	if err := errors.Join(restart(), <-ended); err != nil {
+	if err := restart(); err != nil {
 		t.Fatal(err)
 	}
-	if next := r.run(old, job); running.Value != want || next != want {
-		t.Errorf("the running job gave %s and its application's next %s, want %s", running.Value, next, want)
-	}
-	if stats := must(old.Stats(r.ctx))(r); stats.StageRetries+stats.FailedTasks != 0 || stats.Sum("fallbacks.") != 0 {
-		t.Errorf("want no retry, failure or fallback: %+v", stats)
-	}
-	old.Close()
-
 	binaries.install(t, "h", newBinary)
 	for host := range o.Hosts {
-		r.outage(fault.KillAgent, host, 0)
+		if len(ended) > 0 {
+			t.Fatalf("the job ended before the upgrade of host %d", host)
+		}
+		r.outage(fault.KillAgent, host, time.Second) // Meanwhile, agents of both releases run.
 	}
 	r.operate(newBinary, "doctor", "--wait", "1m", "--strict")
-	r.await("the kernel to be rid of the old maps, and so of their programs", func() bool { return !slices.ContainsFunc(oldMaps, isLoaded) })
-	for _, cf := range must(r.Admin.List(r.ctx, client.Filter{}))(r) {
-		if !cf.State.Ended() { // Its application could not seal it, and it would expire after 10 minutes.
-			must(r.Admin.Cancel(r.ctx, cf.ID, "upgraded"))(r)
-		}
+	if err := <-ended; err != nil || running.Value != want {
+		t.Fatalf("the running job gave %s, want %s: %v", running.Value, want, err)
 	}
+	if now := must(old.Stats(r.ctx))(r).Counters; inPlace && (now["connections"] != connections || now["brokenTunnels"] != 0) {
+		t.Errorf("the %d connections in place have not survived: %v", connections, now)
+	}
+	r.expectScheduledRun(old, job, want, counter)
+	r.expectScheduledRun(r.submit("new", demanding.with(r.Plugin(tenant))), job, want, counter)
+}
 
-	app := r.submit("new", demanding.with(r.Plugin(tenant)))
+// expectScheduledRun demands that the application has had no failure so far, that all of a job's fetches add to a
+// counter, and that every coflow of the cluster completes. It closes the application.
+func (r rig) expectScheduledRun(app *App, job Job, want, counter string) {
+	r.Helper()
+	defer app.Close()
+	before := r.checkUnharmed(app)
 	if got := r.run(app, job); got != want {
-		t.Errorf("after the upgrade the job gave %s, want %s", got, want)
+		r.Errorf("after the upgrade the job gave %s, want %s", got, want)
 	}
-	counter := map[bool]string{false: "tunnelledBytes", true: "inPlaceBytes"}[inPlace]
-	r.awaitCounter(app, counter, r.checkUnharmed(app).RemoteBytes)
-	r.expectEnd(r.lastCoflow(), client.Complete)
-	app.Close()
-	if _, err := r.Submit(r.ctx, "late", 1, r.Plugin(tenant).with(oldPlugin)); err == nil {
-		t.Error("an application with the old jar has started")
-	} else if !strings.Contains(string(must(os.ReadFile(r.log("late")))(r)), "upgrade the caller") {
-		t.Errorf("an application with the old jar is not told what to do: %v", err)
+	after := r.checkUnharmed(app)
+	r.awaitCounter(app, counter, before.Counters[counter]+after.RemoteBytes-before.RemoteBytes)
+	for _, cf := range must(r.Admin.List(r.ctx, client.Filter{}))(r) {
+		r.expectEnd(cf, client.Complete)
 	}
 }
 
@@ -127,26 +118,4 @@ func (r rig) operate(binary string, arguments ...string) {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		r.Errorf("%s: %v\n%s", arguments[0], err, out)
 	}
-}
-
-func (r rig) pinnedMaps() (ids []ebpf.MapID) {
-	if r.Config.InPlace.Pins == "" {
-		return nil
-	}
-	for _, pin := range must(filepath.Glob(filepath.Join(r.Config.InPlace.PinsOf("h0"), "..", "*", "*")))(r) {
-		if m, err := ebpf.LoadPinnedMap(pin, nil); err == nil { // The other pins are links and programs.
-			id, _ := must(m.Info())(r).ID()
-			ids = append(ids, id)
-			m.Close()
-		}
-	}
-	return ids
-}
-
-func isLoaded(id ebpf.MapID) bool {
-	m, err := ebpf.NewMapFromID(id)
-	if err == nil {
-		m.Close()
-	}
-	return !errors.Is(err, os.ErrNotExist)
 }
