@@ -109,7 +109,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 	queued := time.Now()
 	done := call.term.joins.take(call.token) // An administrator, or another token's join, then waits for only one of them.
 	setup, err := call.term.reconfigure(ctx, func(old *registry.Setup, change *registry.Configure) error {
-		h, err := admit(old, call.token, self, request.Key, inDNS)
+		h, err := admit(old, call.token, self, request.Key, inDNS, call.term.isSilent)
 		self.Number = h.ID
 		if old, _ := old.Host(h.ID); old != h { // A repeated join changes nothing.
 			h.Rack = cmp.Or(request.Rack, h.Rack)
@@ -139,7 +139,7 @@ func (s enrolmentService) Join(ctx context.Context, request *apiv1.JoinRequest) 
 // admit works out a joining host's entry. A token that admits any host must not let its holder pose as an existing
 // host, so a host that takes an expired host's name gets a new number. So does one that replaces a host by invitation, since
 // the former machine may still run.
-func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string) (registry.Host, error) {
+func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byte, inDNS []string, isSilent func(registry.Host) bool) (registry.Host, error) {
 	invitation, err := invitationOf(s, token)
 	if err != nil {
 		return registry.Host{}, err
@@ -167,6 +167,10 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 		if err := checkNewName(s, self, inDNS); err != nil {
 			return h, connect.NewError(connect.CodePermissionDenied, err)
 		}
+		if other, taken := s.Occupant(self.Name, self.Address, isSilent); taken {
+			return h, connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
+				"host %[2]s is at %[3]s already: remove it, or have an administrator allow both with `shufflefair token invite --host %[1]s`", self.Name, other.Name, other.Address))
+		}
 	}
 	h = s.Moved(h, self.Address)
 	h.Capacity = coflow.Rate(self.Capacity)
@@ -176,6 +180,8 @@ func admit(s *registry.Setup, token trust.TokenHash, self config.Host, key []byt
 	h.NameInDNS = invitation.Host == "" && (len(inDNS) > 0 || machine.Canonical(self.Name) == machine.Of(self.Address))
 	return h, nil
 }
+
+func (t *term) isSilent(h registry.Host) bool { return !t.monitoring.summary.Load().Hosts[h.ID].Live }
 
 // checkNewName keeps a host from taking a name by which programs know another machine, since tunnels to that machine
 // could then go to it. inDNS holds the addresses of the name. Nothing proves the address that the host states, so this

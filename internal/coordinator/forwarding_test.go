@@ -83,7 +83,7 @@ func TestAJoinTokenAdmitsOnlySoManyHosts(t *testing.T) {
 		{Token: trust.TokenHash{1}, Expires: math.MaxInt64}, {Token: trust.TokenHash{2}, Host: "new", Expires: math.MaxInt64},
 	}}
 	for token, admitted := range map[byte]bool{1: false, 2: true} {
-		if _, err := admit(s, trust.TokenHash{token}, config.Host{Name: "new", Address: "new:1"}, nil, nil); err == nil != admitted {
+		if _, err := admit(s, trust.TokenHash{token}, config.Host{Name: "new", Address: "new:1"}, nil, nil, nil); err == nil != admitted {
 			t.Errorf("token %d: %v", token, err)
 		}
 	}

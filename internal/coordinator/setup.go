@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -99,14 +100,28 @@ func (c *Coordinator) takeHello(id coflow.Host, hello wire.Hello) {
 	h.Address = hello.Address
 	if t := c.leading(); t != nil && moved && h.Valid() { // One bad address would spoil the entry for all who have moved.
 		t.moved.Store(id, hello.Address)
+		if other, taken := blocksMove(c.Setup(), id, hello.Address); taken {
+			c.log.Warn("a host cannot move to another's machine: remove the other, or have this one join anew with `shufflefair token invite --host NAME`",
+				"host", h.Name, "address", hello.Address, "other", other.Name)
+		}
 	}
 }
 
-// saveAddresses records in one entry all the hosts that have moved.
+// blocksMove returns the host that keeps one which has joined from moving to another machine.
+func blocksMove(s *registry.Setup, id coflow.Host, address string) (_ registry.Host, taken bool) {
+	if h, _ := s.Host(id); h.Joined() && machine.Of(h.Address) != machine.Of(address) {
+		return s.Occupant(h.Name, address, func(registry.Host) bool { return true }) // Two hosts may have swapped their addresses.
+	}
+	return registry.Host{}, false
+}
+
+// saveAddresses records in one entry all the hosts that have moved. A move that is blocked stays for later.
 func (t *term) saveAddresses() {
 	moved := map[coflow.Host]string{}
 	for id, address := range t.moved.Range {
-		moved[id.(coflow.Host)] = address.(string)
+		if _, taken := blocksMove(t.Setup(), id.(coflow.Host), address.(string)); !taken {
+			moved[id.(coflow.Host)] = address.(string)
+		}
 	}
 	if len(moved) == 0 {
 		return

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,6 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -246,13 +246,10 @@ func TestAStrangerKeepsNoHostFromJoining(t *testing.T) {
 // U27
 func TestAJoinTokenStopsNoTunnelToAnotherHost(t *testing.T) { squatBeside(t, ":7403") }
 
-func TestAJoinTokenStopsNoTunnelToAHostAtAnotherPort(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "U27", Symptom: "beside the squatter", Parallel: true}) {
-		squatBeside(t, ":7603")
-	}
-}
+func TestAJoinTokenStopsNoTunnelToAHostAtAnotherPort(t *testing.T) { squatBeside(t, ":7603") }
 
 func squatBeside(t *testing.T, victimsPort string) {
+	t.Parallel()
 	s := newSite(t, 1, 1, 100*coflow.Mbps)
 	hers := s.machine()
 	file, _ := s.invite()
@@ -264,9 +261,34 @@ func squatBeside(t *testing.T, victimsPort string) {
 		s.startAgent("s", "--listen", s.machine()+":7403")
 		s.awaitLive("squatter")
 	}
+	for i, address := range []string{hers + ":7403", hers + ":7503", hers + victimsPort} { // These join elsewhere, and then move.
+		name, own := fmt.Sprint("mover", i), s.machine()+":7403"
+		check(t, s.join(file, name, name, own))
+		check(t, s.join(file, name, name, address))
+		s.startAgent(name, "--listen", own)
+		s.awaitLive(name)
+	}
 	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(time.Second) { // The directory may be late.
 		if got := s.annReaches(hers, serverPort); got != "the real server" {
 			t.Fatalf("beside the squatter, ann's tunnel gets %q", got)
 		}
+	}
+}
+
+func TestASquatterThatCameFirstIsNamedToItsVictim(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1, 100*coflow.Mbps)
+	file, _ := s.invite()
+	for i, port := range []string{":7503", ":7403"} {
+		hers, squatter, victim := s.machine(), fmt.Sprint("squatter", i), fmt.Sprint("victim", i)
+		check(t, s.join(file, squatter, squatter, hers+port))
+		stop := s.startAgent(squatter, "--listen", s.machine()+":7403")
+		s.awaitLive(squatter)
+		if err := s.join(file, victim, victim, hers+":7403"); !strings.Contains(fmt.Sprint(err), "host "+squatter+" is at "+hers+port) {
+			t.Fatalf("behind a squatter at %s, the victim's join gets %v", port, err)
+		}
+		stop()
+		s.admin("host remove " + squatter)
+		check(t, s.join(file, victim, victim, hers+":7403"))
 	}
 }

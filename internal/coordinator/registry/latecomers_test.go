@@ -25,6 +25,8 @@ func TestNoHostBecomesTheOwnerOfAnothersMachine(t *testing.T) {
 		{"it leaves", 0, "10.0.0.2:7403", nil},
 		{"it returns", 0, "[::ffff:10.0.0.1]:7403", []coflow.Host{0}},
 		{"another joins there", 2, "10.0.0.1:7603", []coflow.Host{0, 2}},
+		{"that one moves to a machine of its own", 2, "10.0.0.3:7603", []coflow.Host{0}},
+		{"another takes its very address", 3, "10.0.0.3:7603", []coflow.Host{0, 3}},
 	} {
 		h, known := r.setup.Host(step.host)
 		if !known {
