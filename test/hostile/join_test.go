@@ -107,7 +107,9 @@ func (s site) relay(from, to string) string {
 
 // annReaches says whose server answers a tunnel of ann's.
 func (s site) annReaches(host string, port int) string {
-	_, name, err := s.tunnel(s.register("ann").Ticket, host, port)
+	cf, err := s.Client("ann", 0).Register(s.t.Context(), client.Registration{Entrances: []string{"h0"}})
+	check(s.t, err)
+	_, name, err := s.tunnel(cf.Ticket, host, port)
 	if err != nil {
 		return err.Error()
 	}
@@ -148,6 +150,10 @@ func TestAJoinTokenCannotChangeALiveHost(t *testing.T) {
 	if h := s.host("victim"); h.Address != hers+":7403" || h.CapacityMbps != 100 {
 		t.Errorf("the join answered %v, and the victim is now at %s with %g Mbps", err, h.Address, h.CapacityMbps)
 	}
+	if s.join(file, "t", "thief", hers+":7503") == nil {
+		t.Fatal("a token for any host has joined on the victim's machine")
+	}
+	check(t, os.WriteFile(file, []byte(s.admin("token invite --valid-for 1h --host thief")), 0o600))
 	check(t, s.join(file, "t", "thief", hers+":7503"))
 	s.relay(hers+":7503", his+":7403")
 	s.startAgent("t", "--listen", his+":7403")
