@@ -84,7 +84,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Only the job's word completes connections](decisions/only-the-jobs-word.md)
 - 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
 - 2027-01-09 [A seal names its attempts](decisions/a-seal-names-its-attempts.md)
-- 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md)
+- 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md): **superseded**
 - 2027-01-09 [A reader cannot know its flow's fate (T220)](decisions/a-reader-cannot-know-its-flows-fate.md)
 - 2027-01-09 [A caller's next calls wait until the process has caught up](decisions/calls-wait-for-the-process.md)
 
@@ -122,8 +122,10 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Hosts that an autoscaler adds and removes](decisions/hosts-that-come-and-go.md)
 - 2027-01-05 [Accepting tokens from other issuers](decisions/jwts.md)
 - 2027-01-05 [Observe mode, for a gradual rollout](decisions/observing.md)
-- 2027-01-05 [One protocol number, and an upgrade that the operator finishes](decisions/upgrades.md)
+- 2027-01-05 [One protocol number, and an upgrade that the operator finishes](decisions/upgrades.md): **superseded**
 - 2027-01-08 [Release 0.3.0 talks only to itself, and opens what earlier ones stored](decisions/one-protocol-a-release.md)
+- 2027-01-09 [Nodes speak one protocol, and an upgrade stops the coordinators once](decisions/nodes-speak-one-protocol.md)
+- 2027-01-09 [No clock decides an identity](decisions/no-clock-decides-an-identity.md)
 - 2027-01-08 [Addresses, numbers and files as people write them](decisions/reading-what-people-write.md)
 - 2027-01-09 [What the model of trust leaves open](decisions/what-the-model-of-trust-leaves-open.md)
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Status: current
+Status: superseded by [Nodes speak one protocol](nodes-speak-one-protocol.md)
 
 Across a change of protocol a running transfer failed, and coordinators crossed only by a backup. The tree had five version numbers: 7 between agents, 4 between a
 client and its agent, 1 between agents and coordinators, 2 between members and 3 for the registry's data. The first four were compared for equality. The registry

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: superseded by [Nodes speak one protocol](nodes-speak-one-protocol.md)
 
 ## The problem
 

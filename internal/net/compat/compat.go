@@ -8,7 +8,7 @@
 //
 // CONTRIBUTING.md says how each format grows, and when a change needs a new number.
 //
-// The reasons are in journal/decisions/one-protocol-a-release.md.
+// The reasons are in journal/decisions/nodes-speak-one-protocol.md.
 package compat
 
 import (

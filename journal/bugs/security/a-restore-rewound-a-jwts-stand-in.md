@@ -22,3 +22,6 @@ An agent refuses an unlisted ticket only if that is of an earlier epoch than its
 **Tests.** `TestRemovingAnIssuerVoidsTheTicketsOfWhatARestoreHasUndone` and `TestRemovingAnIssuerVoidsItsTicketsAfterASecondRestore`. For the rest, `TestRemovingAnIssuerVoidsTheTicketsOfItsUndoneReturn`, and `TestARestoreVoidsOnlyTheJWTsTicketsThatNoRemovalCould` on real processes.
 An independent reader showed that the list hid a missing revocation from the first two, so they now also try each ticket with no epoch.
 `TestRemovingAnIssuerVoidsAnUndoneReturnsTicketsFromBeforeTheUpgrade` is expected to fail.
+
+**The rest, 2027-01-09.** A ticket with no epoch could be a stored token's or an older JWT's, so agents had to take it. Now a stored token's ticket states the highest epoch, and in a cluster that has lost history an unlisted ticket with none is refused. Its holder asks again.
+Refusing every older standing ticket was simpler, but would have cut the parked connections of each running Spark job in every upgrade. The marked test passes, and `TestAStoredTokensTicketOutlastsARestoreIfItSaysSo` is new.

@@ -28,3 +28,5 @@ We did not make every restore take the step, since that trades a certainty under
 **Its tests.** `TestARestoreWhoseClockIsBehindItsBackupRepeatsNoNumber` in `internal/coordinator`, and the marked `TestARestoreWhoseClockShowsTheTimeOfALostOneRepeatsNoNumber`.
 
 A step at every restore has since been [a built attempt](../../decisions/six-attempts-at-counts-and-numbers.md), and failed.
+
+**Closed, 2027-01-09,** by [branches](../../decisions/no-clock-decides-an-identity.md). The marked test has gone with it.

@@ -1,4 +1,4 @@
-// Package compattest pins formats, so that no change breaks the previous release's messages or files by accident.
+// Package compattest pins formats, so that no change breaks the messages or files of earlier builds by accident.
 //
 // A format's file in testdata/formats holds samples. Each sample is the bytes that some build encoded, and the values
 // that those bytes stood for. Every later build must decode the same values. Samples are only ever added, by
