@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,7 +69,13 @@ func completeAfterAck(r *record) (v verdict) {
 		last := answers[len(answers)-1].answer
 		endings[last.State]++
 		v.require(last.State.Ended(), "%v never ended: it is %v", k, last.State)
-		v.require(last.State != client.Failed || last.Reason != "", "%v failed without a reason", k)
+		v.require(last.State != client.Failed && last.State != client.Unverified || last.Reason != "", "%v is %v without a reason", k, last.State)
+		if last.State == client.Unverified {
+			v.require(h.isForConnections(), "%v is unverified, and was registered for streams", k)
+			tookWord := slices.ContainsFunc(answers, func(c call) bool { return c.word && !c.answer.State.Ended() })
+			wordless := slices.ContainsFunc(h.calls, func(c call) bool { return c.verb == seal && !c.word })
+			v.require(wordless && !tookWord, "%v is unverified, and not for want of its job's word", k)
+		}
 		for _, c := range answers {
 			if c.waits {
 				waits++
@@ -81,9 +88,22 @@ func completeAfterAck(r *record) (v verdict) {
 		}
 		seen := answers[first]
 		v.require(h.asked(seal) <= seen.to, "%v was complete at %v, before any seal", k, seen.to)
+		needed := map[client.FlowID]uint32{} // the least attempt, by flow
 		for id := range seen.answer.Flows {
-			arrived := slices.ContainsFunc(h.flows, func(f *flow) bool { return f.id.ID == id && f.arrivedBy(seen.to) })
-			v.require(arrived, "%v was complete at %v, before flow %d had arrived", k, seen.to, id)
+			needed[id] = 0
+		}
+		if h.isForConnections() {
+			v.require(slices.ContainsFunc(h.calls, func(c call) bool { return c.word && c.from <= seen.to }), "%v was complete at %v, without its job's word", k, seen.to)
+			for _, f := range h.flows {
+				needed[f.id.ID] = 0
+			}
+		}
+		for _, c := range h.calls {
+			maps.Copy(needed, c.attempts)
+		}
+		for id, least := range needed {
+			arrived := slices.ContainsFunc(h.flows, func(f *flow) bool { return f.id.ID == id && f.id.Attempt >= least && f.arrivedBy(seen.to) })
+			v.require(arrived, "%v was complete at %v, before flow %d had arrived in attempt %d or a later one", k, seen.to, id, least)
 		}
 		for _, c := range answers {
 			v.require(c.from < seen.to || c.answer.State == client.Complete, "%v was complete at %v and %v at %v", k, seen.to, c.answer.State, c.to)
@@ -94,20 +114,22 @@ func completeAfterAck(r *record) (v verdict) {
 }
 
 // serviceCounts checks docs/api.md: a count never falls, never exceeds what was sent, and is whole and final once
-// complete. So it is known to the byte if no attempt was aborted.
+// complete. So it is known to the byte if no attempt was aborted. The job's word can complete a coflow before its hosts have
+// reported, and then only an exact count must be whole.
 func serviceCounts(r *record) (v verdict) {
 	var exact, faulted int
 	for k, h := range r.histories() {
 		var shown curve
 		var completed, final bool
-		for _, c := range h.answers() {
+		vouched := slices.ContainsFunc(h.calls, func(c call) bool { return c.word })
+		for _, c := range h.counts() {
 			v.checked++
 			var sent, arrived int64
 			whole := map[client.FlowID]bool{}
 			for _, f := range h.flows {
 				sent += f.written.at(c.to)
 				// A flow that arrived counts even if its sender never heard so, unless another attempt stands for it.
-				if f.arrivedBy(c.to) && f.id.ID < c.answer.Flows && !whole[f.id.ID] {
+				if f.arrivedBy(c.to) && (f.id.ID < c.answer.Flows || h.isForConnections()) && !whole[f.id.ID] {
 					arrived = arrived + f.size
 					whole[f.id.ID] = true
 				}
@@ -115,16 +137,17 @@ func serviceCounts(r *record) (v verdict) {
 			count := c.answer.Service
 			v.require(count >= shown.at(c.from), "%v fell from %d to %d bytes at %v", k, shown.at(c.from), count, c.to)
 			v.require(count <= sent, "%v showed %d bytes at %v, of %d sent", k, count, c.to, sent)
-			v.require(c.answer.State != client.Complete || completed || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
+			isWhole := c.answer.State == client.Complete && !(vouched && c.answer.ServiceIsLowerBound)
+			v.require(!isWhole || completed || count >= arrived, "%v was complete at %v with %d bytes, of %d delivered", k, c.to, count, arrived)
 			v.require(!final || count <= shown.total(), "%v changed its exact count at %v", k, c.to)
 			final = final || c.answer.State.Ended() && !c.answer.ServiceIsLowerBound
-			if !completed && c.answer.State == client.Complete && sent == arrived {
+			if !completed && isWhole && sent == arrived {
 				exact++
 				if slices.ContainsFunc(h.flows, func(f *flow) bool { return r.suffered(f, span{f.opened, c.to}, ^effect(0), 0) }) {
 					faulted++
 				}
 			}
-			completed = completed || c.answer.State == client.Complete
+			completed = completed || isWhole
 			shown = append(shown, point{c.to, max(count, shown.total())})
 		}
 	}
@@ -133,16 +156,27 @@ func serviceCounts(r *record) (v verdict) {
 }
 
 // serviceRollback compares each coflow's first answer after a leader's fall with what had been delivered before it.
-// That no count falls below one that was shown, or rises above what was sent, is left to serviceCounts.
+// That no count falls below one that was shown, or rises above what was sent, is left to serviceCounts. An answer may
+// withhold the count while a host is unheard, and the next one that shows it is then held to the same.
 func serviceRollback(r *record) (v verdict) {
 	var worst time.Duration
 	histories := r.histories()
+	withheld := 0
+	for k, h := range histories {
+		for _, c := range h.answers() {
+			if c.answer.Service == client.Withheld {
+				withheld++
+				v.require(c.answer.ServiceInDoubt != "", "%v had its count withheld at %v, with no reason", k, c.to)
+				v.require(r.mayBeUnheard(c.span), "%v had its count withheld at %v, with every host heard: %s", k, c.to, c.answer.ServiceInDoubt)
+			}
+		}
+	}
 	for _, x := range r.faults {
 		if x.effects&losesLeader == 0 {
 			continue
 		}
 		for k, h := range histories {
-			answers := h.answers()
+			answers := h.counts()
 			first := slices.IndexFunc(answers, func(c call) bool { return c.to > x.sure.from+5*tick })
 			if first < 0 || first > 0 && answers[first-1].answer.State.Ended() {
 				continue
@@ -164,8 +198,16 @@ func serviceRollback(r *record) (v verdict) {
 			v.require(lost <= time.Second, "%v lost %v of service in %s at %v", k, lost, x.name, x.from)
 		}
 	}
-	v.margin = fmt.Sprintf("at worst %v rolled back, of 1s", worst)
+	v.margin = fmt.Sprintf("at worst %v rolled back, of 1s; %d counts withheld", worst, withheld)
 	return v
+}
+
+// mayBeUnheard reports whether a leader may have lacked some host's report during s. It cannot tell which hosts a job has used,
+// and it trusts a restarted agent a second after it has heard it.
+func (r *record) mayBeUnheard(s span) bool {
+	return slices.ContainsFunc(r.faults, func(x fault) bool {
+		return x.effects&(stopsLeases|restarts|losesLeader) != 0 && s.overlaps(span{x.from, x.to + settleTime + time.Second})
+	})
 }
 
 // reportable sums the deliveries that a leader who fell at t could know of. A delivery is left out only if a fault may

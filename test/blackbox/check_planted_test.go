@@ -75,6 +75,17 @@ func (s cleanRecord) addAnswer(at moment, v verb, answer client.Coflow) {
 	s.calls = append(s.calls, call{span: span{at, at + tick}, verb: v, coflow: cleanCoflow, flows: answer.Flows, answer: answer})
 }
 
+// endConnections makes the coflow one of connections, whose seal is answered with a state.
+func (s cleanRecord) endConnections(state client.State, word bool) {
+	s.calls[0].entrances = true
+	seal := &s.calls[2]
+	seal.word, seal.flows, seal.answer.Flows, seal.answer.State, seal.answer.Reason = word, 0, 0, state, "a reason"
+}
+
+func (s cleanRecord) withhold(at moment, why string) {
+	s.addAnswer(at, lookUp, client.Coflow{State: client.Active, Service: client.Withheld, ServiceInDoubt: why})
+}
+
 func (s cleanRecord) fail(k key, v verb, err error) {
 	s.calls = append(s.calls, call{span: span{5 * second, 6 * second}, verb: v, coflow: k, err: err})
 }
@@ -103,6 +114,32 @@ func TestEveryCheckFires(t *testing.T) {
 		{"complete_after_ack", "never ended", func(s cleanRecord) { s.calls[2].answer.State = client.Active }},
 		{"complete_after_ack", "without a reason", func(s cleanRecord) { s.calls[2].answer.State = client.Failed }},
 		{"complete_after_ack", "SealAndWait returned", func(s cleanRecord) { s.calls[1].waits = true }},
+		{"complete_after_ack", "in attempt 1", func(s cleanRecord) { s.calls[2].attempts = map[client.FlowID]uint32{0: 1} }},
+		{"complete_after_ack", "", func(s cleanRecord) { s.calls[2].attempts = map[client.FlowID]uint32{0: 1}; s.flow.id.Attempt = 2 }},
+		{"complete_after_ack", "without its job's word", func(s cleanRecord) { s.endConnections(client.Complete, false) }},
+		{"complete_after_ack", "", func(s cleanRecord) { s.endConnections(client.Complete, true) }},
+		{"complete_after_ack", "before flow 0", func(s cleanRecord) { s.endConnections(client.Complete, true); s.flow.taken = 73 * second }},
+		{"complete_after_ack", "not for want", func(s cleanRecord) { s.endConnections(client.Unverified, true) }},
+		{"complete_after_ack", "", func(s cleanRecord) { s.endConnections(client.Unverified, false) }},
+		{"complete_after_ack", "for streams", func(s cleanRecord) { s.endConnections(client.Unverified, false); s.calls[0].entrances = false }},
+		{"flows_resume", "for no reason", func(s cleanRecord) { // The ending cuts it off.
+			s.endConnections(client.Unverified, false)
+			s.flow.read = s.flow.read[:10]
+			s.flow.receiver.err = broken
+		}},
+		{"service_rollback", "", func(s cleanRecord) { s.withhold(failover+second/2, "h1 is unheard") }},
+		{"service_rollback", "with no reason", func(s cleanRecord) { s.withhold(failover+second/2, "") }},
+		{"service_rollback", "with every host heard", func(s cleanRecord) { s.withhold(30*second, "h1 is unheard") }},
+		{"service_rollback", "lost 1.1s", func(s cleanRecord) {
+			s.withhold(failover+second/2, "h1 is unheard")
+			s.calls[1].answer.Service = s.flow.read.at(failover - 1100*time.Millisecond)
+		}},
+		{"service_counts", "", func(s cleanRecord) {
+			s.calls[2].word, s.calls[2].answer.ServiceIsLowerBound = true, true
+			s.calls[2].answer.Service--
+		}},
+		{"service_counts", "delivered", func(s cleanRecord) { s.calls[2].word = true; s.calls[2].answer.Service-- }},
+		{"service_counts", "delivered", func(s cleanRecord) { s.calls[2].answer.ServiceIsLowerBound = true; s.calls[2].answer.Service-- }},
 		{"registration_durable", "no order", func(s cleanRecord) { s.fail(cleanCoflow, lookUp, client.ErrNotFound) }},
 		{"registration_durable", "no order", func(s cleanRecord) { s.calls[1].answer.ID = 2 }},
 		{"registration_durable", "no order", func(s cleanRecord) { s.addAnswer(73*second, lookUp, active) }},

@@ -63,7 +63,7 @@ func (e entry) step(c call) (bool, entry) {
 }
 
 func (e entry) leadsTo(s client.State) bool {
-	return s == e.state || !e.state.Ended() && (s == client.Active || s == client.Failed || s == client.Complete && e.sealed)
+	return s == e.state || !e.state.Ended() && (s == client.Active || s == client.Failed || (s == client.Complete || s == client.Unverified) && e.sealed)
 }
 
 var registry = porcupine.Model{

@@ -276,28 +276,24 @@ func TestAFreshClusterTrustsNoOldAck(t *testing.T) {
 	}
 }
 
-// Two hosts are named in a seal of tunnels. One has nothing open, says so to the leader, and is then shut down for good.
-func TestAHostsLastWordOutlivesTheLeader(t *testing.T) {
+// Two callers share a name. One has no connection, gives its word, and its host is then shut down for good.
+func TestACallersWordOutlivesTheLeader(t *testing.T) {
 	testenv.Long(t)
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
 			t.Parallel()
 			x := newTrial(t, 60*time.Second)
-			c, err := x.Register(x.ctx, client.Registration{Name: "shared", Entrances: []string{"h2"}, IdleTimeout: 15 * time.Second})
-			x.hosts[2].must(err)
-			forward, near, far := x.forward("shared")
-			forward.Process.Signal(syscall.SIGINT) // It seals the coflow, and leaves the connection open.
-			x.expect("forward", forward.Wait(), nil)
-			time.Sleep(settleTime)
+			x.registerFor(1, "shared", 0)
+			c := x.registerFor(2, "shared", 0)
+			x.expect("the first word", errorOf(x.Seal(x.ctx, c.ID, client.Seal{Tunnels: true, Received: true, Caller: 1})), nil)
 			x.hosts[2].stop(syscall.SIGTERM)
 			if failover {
 				x.settle()[0].kill()
 			}
-			far.Write(randomBytes(1000))
-			far.Close()
-			_, err = io.Copy(io.Discard, near)
-			x.expect("the connection", errors.Join(err, near.Close()), nil)
-			x.expect("the coflow", errorOf(x.Wait(x.ctx, c.ID)), nil)
+			whole := x.download(c.Ticket)
+			time.Sleep(settleTime)
+			x.expectState(c.ID, client.Active)
+			x.expectComplete(c.ID, client.Seal{Tunnels: true, Received: whole, Caller: 2})
 		})
 	}
 }

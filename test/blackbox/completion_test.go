@@ -1,6 +1,8 @@
 package blackbox
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -46,7 +48,8 @@ func (x trial) forward(name string) (cmd *exec.Cmd, near, far net.Conn) {
 	return cmd, near, far
 }
 
-func TestATunnelsCoflowWaitsForItsOwnHostsAndNoOthers(t *testing.T) {
+// No leader hears of the connection before the seal, so the coflow ends while that still runs.
+func TestAnUnverifiedEndingCutsOffNoTunnel(t *testing.T) {
 	outage := 3 * time.Second
 	if *long {
 		outage = 75 * time.Second
@@ -54,30 +57,69 @@ func TestATunnelsCoflowWaitsForItsOwnHostsAndNoOthers(t *testing.T) {
 	t.Parallel()
 	x := newTrial(t, outage+45*time.Second)
 	x.hosts[2].kill()
-	c := x.register("tunnel")
+	c := x.registerFor(0, "tunnel", 0)
 	heal0 := x.injectOn("cut-leases", 0)
 	heal1 := x.injectOn("cut-leases", 1)
 	forward, near, far := x.forward("tunnel")
-	forward.Process.Signal(os.Interrupt) // The command seals the coflow, and leaves the connection open.
+	forward.Process.Signal(os.Interrupt) // The command seals the coflow with no word, and leaves the connection open.
 	x.expect("forward", forward.Wait(), nil)
+	stop, written := make(chan struct{}), make(chan int64, 1)
 	go func() {
-		for end := time.Now().Add(outage + time.Second); time.Now().Before(end); time.Sleep(tick) {
-			far.Write(randomBytes(1000))
+		defer far.Close()
+		for n := int64(0); ; n += 1000 {
+			select {
+			case <-stop:
+				written <- n
+				return
+			case <-time.After(tick):
+				far.Write(randomBytes(1000))
+			}
 		}
-		far.Close()
 	}()
+	var got byteMeter
 	read := make(chan error)
 	go func() {
-		_, err := io.Copy(io.Discard, near)
+		_, err := io.Copy(&got, near)
 		read <- err
 	}()
 	time.Sleep(outage)
-	x.expectState(c.ID, client.Active)
+	x.Wait(x.ctx, c.ID)
+	x.expectState(c.ID, client.Unverified)
 	heal0()
 	heal1()
+	time.Sleep(settleTime) // The hosts hear of the ending.
+	close(stop)
 	x.expect("the connection", <-read, nil)
+	if n := <-written; got.Load() != n {
+		t.Errorf("the connection gave %d of %d bytes", got.Load(), n)
+	}
 	near.Close()
-	x.expect("the coflow", errorOf(x.Wait(x.ctx, c.ID)), nil)
+	x.expectState(c.ID, client.Unverified)
+}
+
+// download carries some bytes from h1 to h0 through a tunnel, and reports whether its receiver has them all.
+func (x trial) download(ticket string) bool {
+	way := openTunnel(x.hosts[0], x.hosts[1], ticket)
+	defer way.server.Close()
+	defer way.events.Close()
+	near, far := way.connect()
+	content := randomBytes(1000)
+	go func() {
+		far.Write(content)
+		far.Close()
+	}()
+	got, err := io.ReadAll(near)
+	return errors.Join(err, near.Close()) == nil && bytes.Equal(got, content)
+}
+
+func TestTheJobsWordNeedsNoHost(t *testing.T) {
+	t.Parallel()
+	x := newTrial(t, 45*time.Second)
+	x.hosts[2].kill()
+	c := x.registerFor(0, "tunnel", 0)
+	defer x.injectOn("cut-leases", 0)()
+	defer x.injectOn("cut-leases", 1)()
+	x.expectComplete(c.ID, client.Seal{Tunnels: true, Received: x.download(c.Ticket)})
 }
 
 // start opens both ends of a flow from h0, and returns its reader and how it ends for its writer.
@@ -108,7 +150,9 @@ func TestATaskThatDiesAfterItsLastByteIsRetriedAnywhere(t *testing.T) {
 	}
 	for _, host := range []string{"h1", "h2"} {
 		c := x.register("retried on " + host)
-		x.expect("the seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(2))), nil)
+		seal := client.FirstFlows(2)
+		seal.Attempts = map[client.FlowID]uint32{0: 1}
+		x.expect("the seal", errorOf(x.Seal(x.ctx, c.ID, seal)), nil)
 		finish(x.start(c.Ticket, client.Flow{}, "h1", size))
 		retry, sent := x.start(c.Ticket, client.Flow{Attempt: 1}, host, size)
 		time.Sleep(settleTime)
@@ -156,8 +200,9 @@ func TestUnheardAcksSurviveRestarts(t *testing.T) {
 			for _, member := range x.coordinators {
 				member.start()
 			}
-			if c, err := x.SealAndWait(x.ctx, c.ID, client.FirstFlows(1)); err != nil || c.Service != 1000 {
-				t.Errorf("the coflow is %v with %d bytes: %v", c.State, c.Service, err)
+			x.expectComplete(c.ID, client.FirstFlows(1))
+			if count := x.count(c.ID); count != 1000 {
+				t.Errorf("the coflow is complete with %d bytes", count)
 			}
 		})
 	}

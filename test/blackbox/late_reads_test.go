@@ -67,7 +67,7 @@ func (x trial) discard(r io.Reader, size int64) {
 // readLate runs the test's steps. If earlier is not 0, deliver first moves that many bytes of the coflow.
 func readLate(x trial, earlier int64, deliver func(ticket string)) {
 	const flows, size = 8, 20_000
-	c := x.register("late")
+	c := x.registerFor(0, "late", 0) // The earlier bytes may come through a tunnel.
 	if earlier > 0 {
 		deliver(c.Ticket)
 		time.Sleep(settleTime)
@@ -85,7 +85,7 @@ func readLate(x trial, earlier int64, deliver func(ticket string)) {
 	}
 	time.Sleep(2 * settleTime)
 	x.settle()[0].kill()
-	if c, err := x.Get(x.ctx, c.ID); err != nil || c.Service != earlier+flows*size {
-		x.t.Errorf("the new leader shows %d bytes, of %d that were read %v before the old one fell: %v", c.Service, earlier+flows*size, 2*settleTime, err)
+	if count := x.count(c.ID); count != earlier+flows*size {
+		x.t.Errorf("the new leader shows %d bytes, of %d that were read %v before the old one fell", count, earlier+flows*size, 2*settleTime)
 	}
 }

@@ -75,6 +75,7 @@ func (l *load) start() {
 	repeat(1, "adhoc", (*job).trickle)
 	repeat(1, flooder, (*job).flood)
 	repeat(3, "adhoc", (*job).sealEarly)
+	repeat(1, "adhoc", (*job).again)
 }
 
 // A job is the life of one coflow.
@@ -86,10 +87,14 @@ type job struct {
 	id     client.ID
 	ticket string
 	ended  atomic.Bool
+
+	entrances []string // for a job of connections
+	givesWord bool     // for its streams, if it has that when it seals
 }
 
 func (l *load) newJob(tenant string, random *rand.Rand) *job {
-	return &job{load: l, tenant: l.tenants[tenant], key: key{tenant, fmt.Sprint("job-", l.names.Add(1))}, random: random}
+	n := l.names.Add(1)
+	return &job{load: l, tenant: l.tenants[tenant], key: key{tenant, fmt.Sprint("job-", n)}, random: random, givesWord: n%4 == 0}
 }
 
 func (j *job) upTo(d time.Duration) time.Duration { return time.Duration(j.random.Int64N(int64(d))) }
@@ -173,6 +178,25 @@ func (j *job) sealEarly() {
 	j.sealAndWait(j.ctx, flows)
 }
 
+// again loses a flow's output after it has arrived, and sends it again between other hosts. Its seal names that attempt
+// before it is open.
+func (j *job) again() {
+	if !j.admit(0) {
+		return
+	}
+	size := j.bytes(time.Millisecond, 20*time.Millisecond)
+	next := j.deliver(0, j.anywhere(size)).id.Attempt + 1
+	s := client.FirstFlows(1)
+	s.Attempts = map[client.FlowID]uint32{0: next}
+	j.sealWith(j.ctx, s)
+	x := j.anywhere(size)
+	x.delay = j.upTo(time.Second)
+	var retry sync.WaitGroup
+	retry.Go(func() { j.deliverFrom(client.Flow{Attempt: next}, x) })
+	j.wait()
+	retry.Wait()
+}
+
 // trickle opens new flows of one coflow all the time, with or without coordinators.
 func (j *job) trickle() {
 	if !j.admit(0) {
@@ -248,13 +272,20 @@ func (j *job) shuffle(transfers []transfer, sealFirst bool) {
 		return
 	}
 	var flows sync.WaitGroup
+	var whole atomic.Int64
 	for id, x := range transfers {
-		flows.Go(func() { j.deliver(uint64(id), x) })
+		flows.Go(func() {
+			if j.deliver(uint64(id), x).isWhole() {
+				whole.Add(1)
+			}
+		})
 	}
+	s := client.FirstFlows(len(transfers))
 	if !sealFirst {
 		flows.Wait()
+		s.Received = j.givesWord && whole.Load() == int64(len(transfers))
 	}
-	j.seal(j.ctx, uint64(len(transfers)))
+	j.sealWith(j.ctx, s)
 	j.wait()
 	flows.Wait()
 }
@@ -272,12 +303,8 @@ func (j *job) admit(idle time.Duration) bool {
 	return false
 }
 
-func (j *job) call(v verb, flows uint64, do func() (client.Coflow, error)) (client.Coflow, error) {
-	c := call{verb: v, coflow: j.key, flows: flows}
-	if v == sealAndWait {
-		c.verb = seal
-		c.waits = true
-	}
+func (j *job) call(c call, do func() (client.Coflow, error)) (client.Coflow, error) {
+	c.coflow = j.key
 	c.from = j.now()
 	c.answer, c.err = do()
 	c.to = j.now()
@@ -293,29 +320,31 @@ func (j *job) call(v verb, flows uint64, do func() (client.Coflow, error)) (clie
 }
 
 func (j *job) register(ctx context.Context, idle time.Duration) (client.Coflow, error) {
-	return j.call(register, 0, func() (client.Coflow, error) {
-		return j.TryRegister(ctx, client.Registration{Name: j.key.name, IdleTimeout: idle})
+	return j.call(call{verb: register, entrances: j.entrances != nil}, func() (client.Coflow, error) {
+		return j.TryRegister(ctx, client.Registration{Name: j.key.name, IdleTimeout: idle, Entrances: j.entrances})
 	})
 }
 
-func (j *job) seal(ctx context.Context, flows uint64) {
-	j.call(seal, flows, func() (client.Coflow, error) { return j.Seal(ctx, j.id, client.FirstFlows(int(flows))) })
+func (j *job) seal(ctx context.Context, flows uint64) { j.sealWith(ctx, client.FirstFlows(int(flows))) }
+
+func (j *job) sealWith(ctx context.Context, s client.Seal) {
+	j.call(call{verb: seal, flows: s.Flows.Len(), attempts: s.Attempts, word: s.Received}, func() (client.Coflow, error) { return j.Seal(ctx, j.id, s) })
 }
 
 func (j *job) sealAndWait(ctx context.Context, flows uint64) {
-	j.call(sealAndWait, flows, func() (client.Coflow, error) { return j.SealAndWait(ctx, j.id, client.FirstFlows(int(flows))) })
+	j.call(call{verb: seal, flows: flows, waits: true}, func() (client.Coflow, error) { return j.SealAndWait(ctx, j.id, client.FirstFlows(int(flows))) })
 }
 
 func (j *job) cancel(ctx context.Context) {
-	j.call(cancel, 0, func() (client.Coflow, error) { return j.Cancel(ctx, j.id, "it lost a race") })
+	j.call(call{verb: cancel}, func() (client.Coflow, error) { return j.Cancel(ctx, j.id, "it lost a race") })
 }
 
 func (j *job) wait() {
-	j.call(lookUp, 0, func() (client.Coflow, error) { return j.Wait(j.ctx, j.id) })
+	j.call(call{verb: lookUp}, func() (client.Coflow, error) { return j.Wait(j.ctx, j.id) })
 }
 
 func (j *job) find() (client.Coflow, error) {
-	return j.call(lookUp, 0, func() (client.Coflow, error) { return j.Find(j.ctx, "", j.key.name) })
+	return j.call(call{verb: lookUp}, func() (client.Coflow, error) { return j.Find(j.ctx, "", j.key.name) })
 }
 
 // sweep looks up every name that was ever used, and waits for the coflows that have yet to end.

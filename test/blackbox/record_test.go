@@ -71,6 +71,9 @@ func (f *flow) String() string {
 	return fmt.Sprintf("flow %d.%d of %v (%s to %s, opened at %v)", f.id.ID, f.id.Attempt, f.coflow, f.src, f.dst, f.opened)
 }
 
+// isWhole reports whether its receiver has said that it has all of it.
+func (f *flow) isWhole() bool { return f.receiver.err == nil && f.arrivedBy(never-1) }
+
 // life lasts while both ends are there.
 func (f *flow) life() span { return span{f.opened, min(f.sender.at, f.receiver.at)} }
 
@@ -85,8 +88,6 @@ const (
 	seal     verb = "seal"
 	cancel   verb = "cancel"
 	lookUp   verb = "look up"
-
-	sealAndWait verb = "seal and wait" // recorded as a seal that waits
 )
 
 // A call is one request to the coordinators, and its answer.
@@ -96,6 +97,11 @@ type call struct {
 	coflow key
 	flows  uint64 // that a seal names
 	waits  bool   // a seal, for the coflow's end
+
+	attempts  map[client.FlowID]uint32 // the least that a seal needs of each flow
+	word      bool                     // a seal passes on the receivers' word
+	entrances bool                     // a registration is for connections
+
 	answer client.Coflow
 	err    error
 }
@@ -189,6 +195,16 @@ func (h history) asked(v verb) moment {
 		}
 	}
 	return first
+}
+
+// isForConnections reports whether the coflow was registered with entrances.
+func (h history) isForConnections() bool {
+	return slices.ContainsFunc(h.calls, func(c call) bool { return c.entrances })
+}
+
+// counts are the answers that did not withhold the count.
+func (h history) counts() []call {
+	return slices.DeleteFunc(h.answers(), func(c call) bool { return c.answer.Service == client.Withheld })
 }
 
 // answers are the calls that showed the coflow.

@@ -37,6 +37,27 @@ func (x trial) register(name string) client.Coflow {
 	return c
 }
 
+// registerFor is for connections, and for one of the callers that may share the name.
+func (x trial) registerFor(caller uint64, name string, idle time.Duration) client.Coflow {
+	c, err := x.Register(x.ctx, client.Registration{Name: name, Entrances: []string{"h0"}, Caller: caller, IdleTimeout: idle})
+	x.expect("registering "+name, err, nil)
+	return c
+}
+
+// count returns a coflow's count. Every host must be in contact, so that it may be withheld only briefly.
+func (x trial) count(id client.ID) int64 {
+	x.t.Helper()
+	c, err := x.Get(x.ctx, id)
+	for began := time.Now(); err == nil && c.Service == client.Withheld; c, err = x.Get(x.ctx, id) {
+		if time.Since(began) > settleTime+time.Second {
+			x.t.Fatalf("every host is in contact, and the count is still withheld: %s", c.ServiceInDoubt)
+		}
+		time.Sleep(tick)
+	}
+	x.hosts[0].must(err)
+	return c.Service
+}
+
 func (x trial) expect(what string, got, want error) {
 	x.t.Helper()
 	if !errors.Is(got, want) {

@@ -18,11 +18,13 @@ func TestASlowReaderKeepsItsCoflow(t *testing.T) {
 			t.Run(fmt.Sprint(kind, " of ", size), func(t *testing.T) {
 				t.Parallel()
 				x := newTrial(t, 120*time.Second)
-				c := x.registerImpatient("slow")
+				var c client.Coflow
 				var r io.Reader
 				if kind == "stream" {
+					c = x.registerImpatient("slow")
 					r, _ = x.start(c.Ticket, client.Flow{}, "h1", size)
 				} else {
+					c = x.registerFor(0, "slow", briefIdle)
 					_, near, far := x.forward("slow")
 					defer far.Close()
 					go func() {

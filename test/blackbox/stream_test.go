@@ -46,17 +46,23 @@ func payload(f *flow) *rand.ChaCha8 {
 	return rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, f.coflow, f.id)))
 }
 
-// deliver repeats a flow until it has arrived or its coflow has ended.
-func (j *job) deliver(id client.FlowID, x transfer) {
+// deliver repeats a flow until it has arrived or its coflow has ended, and returns the last attempt.
+func (j *job) deliver(id client.FlowID, x transfer) *flow {
+	return j.deliverFrom(client.Flow{ID: id}, x)
+}
+
+func (j *job) deliverFrom(id client.Flow, x transfer) *flow {
 	time.Sleep(x.delay)
-	for attempt := uint32(0); j.ctx.Err() == nil && !j.ended.Load(); attempt++ {
-		if f := j.attempt(client.Flow{ID: id, Attempt: attempt}, x); f.sender.err == nil {
-			return
+	f := &flow{taken: never}
+	for ; j.ctx.Err() == nil && !j.ended.Load(); id.Attempt++ {
+		if f = j.attempt(id, x); f.sender.err == nil {
+			break
 		}
 		x.senderQuits = false
 		x.receiverQuits = false
 		time.Sleep(100 * time.Millisecond)
 	}
+	return f
 }
 
 func (j *job) attempt(id client.Flow, x transfer) *flow { return j.carry(id, x, j.send, j.receive) }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shufflefair/shufflefair/client"
 )
@@ -63,27 +64,33 @@ func tunnels(h readPattern) func(*cluster, *load) {
 		near := c.hosts[0]
 		far := c.hosts[1]
 		j := l.newJob(victim, nil)
+		j.entrances = []string{near.name}
 		j.admit(0)
 		t := openTunnel(near, far, j.ticket)
 		defer t.server.Close()
 
 		var flows sync.WaitGroup
+		var broke atomic.Bool
 		for i, x := range h.on(fanIn(wide / 2)) {
 			in, out := t.connect()
 			x.src = 1
 			flows.Go(func() {
-				j.carry(client.Flow{ID: uint64(i)}, x,
+				f := j.carry(client.Flow{ID: uint64(i)}, x,
 					func(_ context.Context, f *flow, x transfer) error { return j.writePayload(out, f, x) },
 					func(ctx context.Context, f *flow, x transfer) error {
 						defer in.TCPConn.Close()
 						return j.readPayload(ctx, in, f, x)
 					})
+				if !f.isWhole() {
+					broke.Store(true)
+				}
 			})
 		}
 		l.workers.Go(func() {
 			defer t.events.Close()
 			flows.Wait()
-			j.cancel(j.ctx)
+			j.sealWith(j.ctx, client.Seal{Tunnels: true, Received: !broke.Load()})
+			j.wait()
 		})
 	}
 }
