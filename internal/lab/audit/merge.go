@@ -364,7 +364,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 		void(report.RegistrationDurable, "%d histories were too tangled to decide in %v", n, m.searchLimit)
 	}
 	if n := m.capacity.undecided; n > 0 {
-		void(report.PortCapacity, "%d windows went over by credit that was spent late, after what may have been a stall too brief for the probes", n)
+		void(report.PortCapacity, "%d windows went over by bytes that were sent or recorded late, after what may have been a stall too brief for the probes", n)
 	}
 	if n := m.rollback.undecided; n > 0 {
 		void(report.ServiceRollback, "%d counts were too near the limit for a record in steps of %v to decide", n, m.grid)

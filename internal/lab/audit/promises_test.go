@@ -377,6 +377,21 @@ func hoard(late time.Duration, more func(*scene)) func(*scene) {
 	}
 }
 
+// lump has host 0 fill a port for 200 ms, and record all those bytes at their end. Host 1 then fills the port.
+func lump(kind trace.Kind) func(*scene) {
+	return func(s *scene) {
+		s.run.Kind = record.Emulated
+		j := s.job("ads")
+		late := j.send(800*ms, 0, 2, 1e9)
+		for at := 800 * ms; at < sec; at += 10 * ms {
+			late.atReceiver(at, trace.Granted, 0, 10_000)
+			late.atSender(at, trace.Granted, 0, 10_000)
+		}
+		late.atSender(sec, kind, 0, 200_000)
+		j.send(sec, 1, 2, 1e9).serve(sec, 1200*ms, 1000)
+	}
+}
+
 func TestPortCapacity(t *testing.T) {
 	one := func(then func(f *stream)) func(*scene) {
 		return func(s *scene) { then(s.job("ads").send(0, 0, 1, 1e9)) }
@@ -411,6 +426,7 @@ func TestPortCapacity(t *testing.T) {
 		plant{"credit held by a paused sender", "", hoard(5*ms+1, func(s *scene) { s.fault(record.AgentPaused, 996*ms, sec, 0) })},
 		plant{"credit held by a sender whose machine stalled", "", hoard(50*ms, func(s *scene) { s.stall(960*ms, sec, 0) })},
 		plant{"a slow path is no stall", released, hoard(50*ms, func(s *scene) { s.fault(record.PathSlow, 0, 2*sec, 0) })},
+		plant{"a burst whose time is known", "senders released", lump(trace.Sent)},
 		plant{"105% exactly", "", one(func(f *stream) { f.serve(0, sec, 1050) })},
 		plant{"a grant lost from the record", "", one(func(f *stream) { f.frame(ms, 10); f.atReceiver(ms, record.GateLost, 0, 0); f.spend(sec, 10) })},
 	)
@@ -563,6 +579,7 @@ func TestWhatTheRecordCannotDecideIsVoid(t *testing.T) {
 	}{
 		{"too many stalls", report.Progress, 10 * sec, stalled(2*sec, func(f *stream) { f.stall(sec, 2*sec) })},
 		{"a hiccup may have held the credit", report.PortCapacity, 1500 * ms, hoard(50*ms, func(s *scene) { s.run.Kind = record.Emulated })},
+		{"an agent looked too late to date some bytes", report.PortCapacity, 1500 * ms, lump(trace.SentEarlier)},
 		{"a rollback within a coarse step", report.ServiceRollback, 7 * sec, func(s *scene) { large(s); rolledBack(s, 400_000) }},
 		{"a shortfall between two coarse windows", report.TenantShare, 130 * sec, func(s *scene) { large(s); shortAtBothEdges(s) }},
 		{"clocks that do not agree", report.Progress, 10 * sec, stalled(8*sec, func(f *stream) { f.run.Skew = record.Unsynchronised })},

@@ -73,6 +73,7 @@ type release struct {
 	bytes    coflow.Bytes
 	flow     coflow.FlowKey
 	from, to coflow.Host
+	undated  bool // its bytes left at unknown times up to at
 }
 
 // checkReleases plays the destination's moves and its senders' releases in order of time.
@@ -90,8 +91,12 @@ func (h *host) checkReleases() {
 		if f.blind {
 			continue
 		}
+		since := c.heldSince
+		if r.undated { // They may belong to this window or to earlier ones, like credit that a brief stall may have held.
+			late, since = r.bytes, r.at-tick
+		}
 		if late > 0 {
-			f.late.push(lateCredit{span{c.heldSince, r.at}, r.from, late})
+			f.late.push(lateCredit{span{since, r.at}, r.from, late})
 			f.lateSum += late
 			f.unsaved++
 		}

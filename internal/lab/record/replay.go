@@ -108,7 +108,7 @@ func (r *reader) decode() error {
 		return nil
 	}
 	e := trace.Event{Kind: trace.Kind(head & 0x7f), Side: coflow.Side(head >> 7)}
-	if e.Kind < trace.Started || e.Kind > trace.Enforcing && e.Kind < Opened || e.Kind > ReceiverQuit {
+	if e.Kind < trace.Started || e.Kind > trace.SentEarlier && e.Kind < Opened || e.Kind > ReceiverQuit {
 		return fmt.Errorf("unknown kind of event %d after time %v", e.Kind, r.event.At)
 	}
 	delta, err := binary.ReadVarint(r.in)

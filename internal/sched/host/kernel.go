@@ -51,7 +51,7 @@ func (k *Kernel) lend(now, next coflow.Time) coflow.Time {
 	for stage := range k.budgets {
 		k.budgets[stage].Due = min(next, now+lendFor) + lateStep
 	}
-	book.lentUntil = min(now+lendFor, k.terms.Ends())
+	book.lentAt, book.lentUntil = now, min(now+lendFor, k.terms.Ends())
 	until := book.lentUntil
 	if k.terms.GatesAtFloor() { // The kernel knows no limit on one flow's rate.
 		until = 0

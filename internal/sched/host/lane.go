@@ -36,6 +36,7 @@ const (
 type laneBook struct {
 	kernel         lane.Kernel
 	open           int
+	lentAt         coflow.Time
 	lentUntil      coflow.Time
 	floor          recentFloor
 	largestSegment coflow.Bytes

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
@@ -8,8 +10,14 @@ import (
 
 // A look comes up to several milliseconds after what it shows. Dated by their looks, the bytes of 110 ms could share a
 // window of 100. So bytes are traced at the times at which they left, and the shell sorts a step's events.
+// The kernel remembers only its latest departures, so what left early in a long wait for the look is traced as SentEarlier.
 //
 // See journal/bugs/in-place/bytes-were-dated-when-their-agent-looked.md.
+
+// oneDeparture is the most of a port's time that a departure is believed to stand for, when earlier ones may be forgotten.
+const oneDeparture = 2 * time.Millisecond
+
+var moves = [2]trace.Kind{coflow.Egress: trace.Sent, coflow.Ingress: trace.Received}
 
 // A laneTrace is what the trace has been told of a lane.
 type laneTrace struct {
@@ -26,22 +34,27 @@ func (p *lanePort) traceLook(now coflow.Time, f *flow) {
 	offset, spent := f.offset, l.Spent
 	end := min(l.Moved, offset+l.traced.granted+spent) // The rest was the floor's, or granted to the lane's last flow.
 	if timed, is := l.Lane.(lane.Timed); is && end > offset {
-		for _, d := range timed.Departures(now) {
+		departures, since := timed.Departures(now), p.book.lentAt
+		for _, d := range departures {
 			n := max(min(d.Moved, end)-offset, 0)
 			lacking := max(n-l.traced.granted, 0)
 			p.traceGrant(min(d.At, at), f, lacking)
 			if d.Moved > end { // After a long pause the kernel remembers only the floor's bytes.
 				d.At = p.whileLent(d.At)
 			}
-			p.traceMove(d.At, f, offset, n)
-			offset, spent = offset+n, spent-lacking
+			kind := moves[f.side]
+			if kind == trace.Sent && since < departures[len(departures)-1].At-lane.Memory && n > p.terms.GateCapacity().Over(oneDeparture) {
+				kind = trace.SentEarlier
+			}
+			p.traceMove(d.At, kind, f, offset, n)
+			offset, spent, since = offset+n, spent-lacking, max(since, d.At)
 		}
 	}
 	p.traceGrant(at, f, spent)
 	if l.Returned > 0 {
 		p.traceBytes(max(at, l.traced.latest), trace.Returned, f, 0, l.Returned)
 	}
-	p.traceMove(at, f, offset, end-offset)
+	p.traceMove(at, moves[f.side], f, offset, end-offset)
 	if p.side == coflow.Egress { // The floor's bytes must not pass for those of a grant that was taken back.
 		l.traced.granted = min(l.traced.granted, max(l.Limits[lane.Send]-l.Moved, 0))
 	}
@@ -57,9 +70,9 @@ func (p *lanePort) traceGrant(at coflow.Time, f *flow, n coflow.Bytes) {
 	}
 }
 
-func (p *lanePort) traceMove(at coflow.Time, f *flow, offset, n coflow.Bytes) {
+func (p *lanePort) traceMove(at coflow.Time, kind trace.Kind, f *flow, offset, n coflow.Bytes) {
 	if t := &f.lane.traced; n > 0 {
 		t.granted, t.latest = t.granted-n, max(t.latest, at)
-		p.traceBytes(t.latest, [2]trace.Kind{coflow.Egress: trace.Sent, coflow.Ingress: trace.Received}[f.side], f, offset, n)
+		p.traceBytes(t.latest, kind, f, offset, n)
 	}
 }

@@ -109,6 +109,9 @@ type Timed interface {
 	Departures(now coflow.Time) []Departure
 }
 
+// Memory is how long before its newest Departure a Timed lane has all of them.
+const Memory = 16 * time.Millisecond
+
 // A Departure says that a lane had Moved so far At some time.
 type Departure struct {
 	At    coflow.Time

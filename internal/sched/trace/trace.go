@@ -29,6 +29,8 @@ const (
 	Observing
 	// Enforcing says that the gates hold traffic back again.
 	Enforcing
+	// SentEarlier is like Sent, for bytes that left at unknown times up to At.
+	SentEarlier
 )
 
 // An Event is one fact about one host. Fields that its Kind does not mention mean nothing.
