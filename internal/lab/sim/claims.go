@@ -266,6 +266,9 @@ func (m *machine) endClaim(s *socket) {
 	if s.counted == nil {
 		return
 	}
+	if s.flow != nil && s.side == coflow.Ingress { // The agent may have been paused while the last bytes came.
+		s.flow.markArrived()
+	}
 	m.dropFlow(s)
 	if s.side == coflow.Egress {
 		m.core.Counts.SentInPlace(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, true)

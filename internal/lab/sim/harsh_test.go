@@ -247,3 +247,18 @@ func TestJobsSealInEveryWay(t *testing.T) {
 		}
 	}
 }
+
+// Only the receiver's kernel knows of what came while its agent was paused, and the connection has broken before that wakes.
+func TestTheCountOfAConnectionInPlaceThatBreaksWhileItsReceiverIsPaused(t *testing.T) {
+	t.Parallel()
+	w := &workload.Workload{Hosts: 4, Link: slowLink, Scale: 250, Tenants: []workload.Tenant{{Name: "a", Weight: 1}}}
+	late := workload.Flow{Src: 2, Dst: 3, Bytes: coflow.KB, After: 30 * time.Second} // Until then, no bytes hide a lack.
+	w.Coflows = every(1, trickle(0, 1, 6*time.Second), late)
+	for at := 7 * time.Second; at < 7200*time.Millisecond; at += 50 * time.Millisecond {
+		faults, err := fault.Parse(fmt.Sprintf("pause-agent:1@4s+6s,reboot-host:0@%v+2s,kill-leader@20s+1s", at), 1, Members, w)
+		if err != nil {
+			t.Fatal(err)
+		}
+		play(t, Config{Workload: w, Faults: faults, Seed: 1, Threads: 1, Transports: InPlace})
+	}
+}
