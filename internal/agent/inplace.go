@@ -33,8 +33,6 @@ type InPlace interface {
 	HasSlept() bool
 	// Stepped returns what must be done once the lock is released, or nil.
 	Stepped() (afterUnlock func())
-	// Ending comes before the core hears of a coflow's end, from when on the coflow's count takes no more bytes.
-	Ending(coflow.ID)
 	// UpdateCounts comes before a stopping agent saves its watermarks, since a reboot may follow.
 	UpdateCounts()
 	// Fault says why connections that the host is set to schedule would run free now. It is empty if none would.
@@ -238,13 +236,4 @@ func (a *Agent) inPlaceFault() string {
 		return ""
 	}
 	return a.inPlace.Fault()
-}
-
-// countBeforeEnds is needed because a job's word can end a coflow before this agent has looked at the last bytes in place.
-func (a *Agent) countBeforeEnds(l *wire.Lease) {
-	if a.inPlace != nil {
-		for _, e := range l.Ended {
-			a.inPlace.Ending(e.Coflow)
-		}
-	}
 }

@@ -37,8 +37,8 @@ The word can end a coflow in its seal's commit, before any host has heard of the
 
 A host keeps such a coflow while it has a hold on it. After a second it also saves that the coflow has finished, since the leader may have forgotten how it ended by the time of the next agent's question. Saving at once would have cost nearly every coflow of Spark a write.
 
-**Billing.** From the moment that it hears of the end, the receiver bills to the tenant what it receives. The bytes before that are in the coflow's count. A job's word can come before the agent has looked at a connection in place, so the agent reads the kernel's counts just before it takes the news.
-Bytes that pass while one host has heard and the other has not may be in both.
+**Billing.** A first version had the receiver bill all that it received once it had heard of the end. Bytes that passed while only one host had heard were then billed twice, and the agent had to read the kernel's counts just before it took the news.
+Now the coflow's count goes on rising for as long as the leader counts it, and only later bytes are billed apart. [The late retries](../bugs/counts/a-late-retry-is-in-no-count.md) have the same rule.
 
 **New connections.** A host that has heard of the seal refuses them, as before. One that has not, or has forgotten, takes them, and they go on.
 A pool's `move` is always taken. Its program writes without waiting for an answer, so a refusal is a reset, and only the deleted look ahead could tell a move before the seal from one after it. A window of 5 s was considered. It would have bought nothing, since a host forgets an unused coflow after as long.

@@ -89,14 +89,6 @@ func (s *Service) UpdateCounts() {
 	}
 }
 
-// Ending implements agent.InPlace.
-func (s *Service) Ending(id coflow.ID) {
-	for cl := range s.byCoflow[id] {
-		cl.conn.Refresh()
-		cl.updateCounts()
-	}
-}
-
 func (cl *claim) updateCounts() {
 	st := cl.conn.State()
 	if cl.sender != nil {
