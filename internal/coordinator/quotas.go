@@ -29,6 +29,18 @@ const (
 	maxReleased = 1024
 )
 
+// quotaTurns has its lock taken inside the registry's, or without that.
+type quotaTurns struct {
+	mu    sync.Mutex
+	turns registry.QuotaTurns
+}
+
+func (q *quotaTurns) use(f func(*registry.QuotaTurns)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f(&q.turns)
+}
+
 var errNotAnAgent = connect.NewError(connect.CodePermissionDenied, errors.New("only the agent of one of the cluster's hosts may hold a quota"))
 
 func (s coflowService) LeaseQuota(ctx context.Context, request *apiv1.LeaseQuotaRequest) (*apiv1.LeaseQuotaResponse, error) {
@@ -51,7 +63,15 @@ func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon f
 	tenant, err := c.tenant(c.term.Setup(), request.Tenant)
 	quota := registry.Coflow{ID: coflow.ID(request.Held), Tenant: tenant}
 	unchanged := c.term.turnover.Load().of(tenant)
-	if news := c.term.news(tenant, quota.ID); err != nil || news.Recalled || news.Turnover != request.Turnover {
+	news := c.term.news(tenant, quota.ID)
+	if err == nil && !news.Recalled {
+		c.term.quotaTurns.use(func(turns *registry.QuotaTurns) {
+			if turns.Hear(clock.Now(), quota.ID, request.Idle.AsDuration()) {
+				quota.ID = 0 // The news of no quota is a recall.
+			}
+		})
+	}
+	if err != nil || news.Recalled || quota.ID == 0 || news.Turnover != request.Turnover {
 		done(quota, err)
 		return nil
 	}
@@ -140,7 +160,14 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	}
 	copy(command.Key[:], request.Key)
 	command.Release = quotaIDs(request.Release)
-	t.state.read(func(r *registry.Registry) { command.Slots = r.SlotsFor(command.Quota) })
+	t.state.read(func(r *registry.Registry) {
+		t.quotaTurns.use(func(turns *registry.QuotaTurns) {
+			command.Slots = turns.SlotsFor(r, command.Quota)
+			if command.Slots == 0 && request.Slots > 0 && request.Held == 0 && len(request.Release) == 0 { // A release may make its own room.
+				turns.Await(r, clock.Now(), command.Quota, request.Idle.AsDuration())
+			}
+		})
+	})
 	if command.Slots > 0 && !t.awaitIDs(ctx) {
 		command.Slots = 0
 	}
@@ -155,6 +182,7 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	if !given {
 		return nil, nil
 	}
+	t.quotaTurns.use(func(turns *registry.QuotaTurns) { turns.Served(quota) })
 	setup := t.Setup()
 	template := setup.Template(quota)
 	named, _ := setup.Tenant(tenant)
@@ -262,6 +290,7 @@ func (t *term) fenceQuotas(ages registry.QuotaAges) {
 		ages.EndInherited(r, clock.Now(), isLeased)
 		overdue = ages.Overdue(r, clock.Now())
 	})
+	t.quotaTurns.use(func(turns *registry.QuotaTurns) { turns.Review(clock.Now()) })
 	for _, fence := range overdue {
 		_, _ = t.propose(t.ctx, fence) // After a failure, the next round tries again.
 	}

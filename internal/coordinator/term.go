@@ -87,6 +87,7 @@ type term struct {
 	reserve      registry.Reserve  // goes with each command that takes an ID
 	turnover     atomic.Pointer[turnover]
 	quotasGiven  atomic.Int64
+	quotaTurns   quotaTurns
 	redeeming    sync.Map // from the ID of each provisional ticket that is on its way into the log, to a channel; see isRedeeming
 	keptAlive    sync.Map // the IDs that keepAlive has noted
 	vouchedSeals batches[vouchedSeal]

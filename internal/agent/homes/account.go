@@ -81,7 +81,7 @@ func (s *Service) keep(a *account) {
 	s.unproven--
 	for open := true; open && s.ctx.Err() == nil; {
 		period := max(a.core.Pause(clock.Now()), pacer.Take(clock.Now()))
-		open = err == nil && a.template.Origin.Quota != 0 && !a.core.Closed(clock.Now())
+		open = err == nil && (a.template.Origin.Quota != 0 || a.core.Awaits(clock.Now())) && !a.core.Closed(clock.Now())
 		s.mu.Unlock()
 		if clock.Pause(s.ctx, period) && open { // An account that has got nothing stays for a period, so that it is not asked for again at once.
 			err = s.ask(a)

@@ -23,6 +23,7 @@ type QuotaCall struct {
 func NewQuotaCall(node *trust.Node, question home.Question) *QuotaCall {
 	c := &QuotaCall{Answer: new(apiv1.LeaseQuotaResponse), Request: &apiv1.LeaseQuotaRequest{
 		Held: uint64(question.Held), Slots: uint32(question.Slots), Wait: durationpb.New(question.Wait), Turnover: question.Turnover,
+		Idle: durationpb.New(question.Idle),
 	}}
 	if question.Slots > 0 || len(question.Release) > 0 {
 		c.Request.Pass = node.Pass()

@@ -167,11 +167,9 @@ func TestAnAgentThatStopsWhileItRegistersLeavesItsTenantAllItsRoom(t *testing.T)
 	b.admitMany(smallLimit)
 }
 
+// OC10.
 func TestAnIdleQuotaGivesWayToANewJobs(t *testing.T) {
 	testenv.Long(t)
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "OC10", Symptom: "has no quota", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, config.Tenant{Name: cluster.DefaultTenant, Weight: 1, MaxActive: 16}) // There is room for one quota.
 	b.check(b.job.Close())
 	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(200 * time.Millisecond) {

@@ -104,8 +104,14 @@ func (r *Registry) SlotsFor(wanted Quota) int {
 }
 
 func (r *Registry) roomForQuotas(tenant Tenant) int {
+	own, all := r.roomsForQuotas(tenant)
+	return min(own, all)
+}
+
+// roomsForQuotas returns the room under the tenant's limit, and under the cluster's.
+func (r *Registry) roomsForQuotas(tenant Tenant) (own, all int) {
 	limit, _ := r.setup.LimitsOf(tenant)
-	return min(limit/2-r.heldBy(tenant), r.setup.Enforced().Active/2-r.held())
+	return limit/2 - r.heldBy(tenant), r.setup.Enforced().Active/2 - r.held()
 }
 
 // allows reports whether a quota's tenant, home and token are all still good.

@@ -18,6 +18,8 @@ const (
 	// The leader is asked in each busyPeriod, or in each idlePeriod once the account has not been used for idleAfter.
 	busyPeriod, idlePeriod = time.Second, 5 * time.Second
 	idleAfter              = time.Minute
+	// awaitFor is how long after its last use an account that has never had a quota goes on asking. Another may be giving way to it.
+	awaitFor = 15 * time.Second
 	// closeAfter is how long an unused account keeps a quota.
 	closeAfter = 30 * time.Minute
 )
@@ -40,9 +42,10 @@ type News struct {
 
 // A Question is what a home asks the leader for an account.
 type Question struct {
-	Held    coflow.ID   // the quota in use, if any
-	Slots   int         // for a new quota, or 0 if none is wanted
-	Release []coflow.ID // quotas that admit no more, and whose tickets are all settled
+	Held    coflow.ID     // the quota in use, if any
+	Slots   int           // for a new quota, or 0 if none is wanted
+	Release []coflow.ID   // quotas that admit no more, and whose tickets are all settled
+	Idle    time.Duration // for how long the account has not been used
 	// With nothing new to say, the leader holds its answer for Wait, or until its Turnover is no longer this one.
 	Wait     time.Duration
 	Turnover uint32
@@ -160,6 +163,9 @@ func (a *Account) period(now coflow.Time) time.Duration {
 	return busyPeriod
 }
 
+// Awaits reports whether an account that has never had a quota should ask again.
+func (a *Account) Awaits(now coflow.Time) bool { return now-a.usedAt < awaitFor }
+
 // Closed reports whether the account has long been unused, and has given everything back.
 func (a *Account) Closed(now coflow.Time) bool {
 	return len(a.quotas) == 0 && now-a.usedAt >= closeAfter
@@ -169,7 +175,7 @@ func (a *Account) Closed(now coflow.Time) bool {
 func (a *Account) Question(now coflow.Time) Question {
 	a.ageDemand(now)
 	wanted := min(max(a.demand[0], a.demand[1], minSlots), maxSlots)
-	ask := Question{askedAt: now}
+	ask := Question{Idle: now - a.usedAt, askedAt: now}
 	if q := a.current(now); q != nil {
 		ask.Held, ask.Wait, ask.Turnover = q.id(), a.period(now), q.news.Turnover
 		if now-q.askedAt >= replaceAfter || q.issued() >= coflow.FirstEntranceID/2 || wanted >= q.wanted*3/2 || q.hasLostSlots {

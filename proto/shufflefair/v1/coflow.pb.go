@@ -1647,8 +1647,10 @@ type LeaseQuotaRequest struct {
 	// Quotas to give back.
 	Release []uint64 `protobuf:"varint,6,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// With nothing new to say, the answer is held for this long, or until the log's turnover is no longer the one given.
-	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
-	Turnover      uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	Wait     *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	Turnover uint32               `protobuf:"varint,8,opt,name=turnover,proto3" json:"turnover,omitempty"`
+	// For how long the token has not been used on the agent's host. Where room is short, the idlest holder gives way.
+	Idle          *durationpb.Duration `protobuf:"bytes,9,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,6 +1739,13 @@ func (x *LeaseQuotaRequest) GetTurnover() uint32 {
 		return x.Turnover
 	}
 	return 0
+}
+
+func (x *LeaseQuotaRequest) GetIdle() *durationpb.Duration {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 type LeaseQuotaResponse struct {
@@ -2269,7 +2278,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x18GetStandingTicketRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"3\n" +
 	"\x19GetStandingTicketResponse\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\xe0\x01\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\"\x8f\x02\n" +
 	"\x11LeaseQuotaRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\tR\x04pass\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2278,7 +2287,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
 	"\arelease\x18\x06 \x03(\x04R\arelease\x12-\n" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
-	"\bturnover\x18\b \x01(\rR\bturnover\"p\n" +
+	"\bturnover\x18\b \x01(\rR\bturnover\x12-\n" +
+	"\x04idle\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04idle\"p\n" +
 	"\x12LeaseQuotaResponse\x12+\n" +
 	"\x05quota\x18\x01 \x01(\v2\x15.shufflefair.v1.QuotaR\x05quota\x12-\n" +
 	"\x04news\x18\x02 \x01(\v2\x19.shufflefair.v1.QuotaNewsR\x04news\"\x8f\x02\n" +
@@ -2403,36 +2413,37 @@ var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	31, // 20: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
 	1,  // 21: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
 	31, // 22: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	24, // 23: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	25, // 24: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	31, // 25: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	26, // 26: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	26, // 27: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 28: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	10, // 29: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	12, // 30: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	14, // 31: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	16, // 32: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	18, // 33: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	20, // 34: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	22, // 35: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	4,  // 36: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	27, // 37: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	8,  // 38: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	11, // 39: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	13, // 40: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	15, // 41: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	17, // 42: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	19, // 43: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	21, // 44: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	23, // 45: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	6,  // 46: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	28, // 47: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	38, // [38:48] is the sub-list for method output_type
-	28, // [28:38] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 23: shufflefair.v1.LeaseQuotaRequest.idle:type_name -> google.protobuf.Duration
+	24, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	25, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	31, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	26, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	26, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	10, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	12, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	14, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	16, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	18, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	20, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	22, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	4,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	27, // 38: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	8,  // 39: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	11, // 40: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	13, // 41: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	15, // 42: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	17, // 43: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	19, // 44: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	21, // 45: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	23, // 46: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	6,  // 47: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	28, // 48: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	39, // [39:49] is the sub-list for method output_type
+	29, // [29:39] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
