@@ -98,9 +98,10 @@ func (b *testbed) move(cf client.Coflow, flow client.FlowID) (confirm func()) {
 func (b *testbed) expectComplete(cf client.Coflow) {
 	b.t.Helper()
 	ended, err := b.to.Wait(b.ctx, cf.ID)
-	if named := must(b.to.Find(b.ctx, "", cf.Name)); err != nil || named.ID != cf.ID || ended.Service != int64(len(payload)) {
+	if named := must(b.to.Find(b.ctx, "", cf.Name)); err != nil || named.ID != cf.ID {
 		b.t.Errorf("coflow %d ended as %+v (%v), and its name is that of %d", cf.ID, ended, err, named.ID)
 	}
+	b.check(cluster.AwaitService(b.ctx, b.to, cf.ID, int64(len(payload))))
 }
 
 // There are more shuffles than slots, and their job is gone before the coordinators are back.
@@ -193,8 +194,11 @@ func TestDeliveredWaitsForARetryOfWhichTheHomeHasNotHeard(t *testing.T) {
 
 func TestAHomeLeavesToTheLeaderWhatOnlyThatCanRecordOrRefuse(t *testing.T) {
 	b := newTestbed(t)
-	if cf := must(b.job.Register(b.ctx, client.Registration{Provisional: true, Entrances: []string{"h0", "h1"}})); cf.Provisional {
-		t.Error("the home has admitted an entrance on another host")
+	if cf := must(b.job.Register(b.ctx, client.Registration{Provisional: true, Entrances: []string{"h0", "h1"}})); !cf.Provisional {
+		t.Error("the home has left an entrance on another host to the leader, which has no use for it")
+	}
+	if cf, err := b.job.Register(b.ctx, client.Registration{Provisional: true, Entrances: []string{"nowhere"}}); err == nil {
+		t.Errorf("an entrance on an unknown host gave %+v", cf)
 	}
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	first := b.post("/v1/register", map[string]any{"caller": 1, "provisional": true})

@@ -296,18 +296,9 @@ var unwitnessed = []client.State{client.Unverified, allRead}
 // unwitnessedLoss are those of one that has also lost bytes, of which some agent may have told.
 var unwitnessedLoss = []client.State{client.Unverified, allRead, client.Failed}
 
-// expectService waits for the count of a coflow that has ended, which can rise for a moment.
 func (b *testbed) expectService(id client.ID, want coflow.Bytes) {
 	b.Helper()
-	for {
-		cf := must(b.job.Get(b.ctx, id))
-		got := coflow.Bytes(max(cf.Service, cf.ServiceSaved))
-		if got == want {
-			return
-		} else if got > want || !cf.ServiceIsLowerBound || !clock.Pause(b.ctx, 20*time.Millisecond) {
-			b.Fatalf("coflow %d was served %d bytes, want %d", id, got, want)
-		}
-	}
+	b.check(cluster.AwaitService(b.ctx, b.job, id, int64(want)))
 }
 
 // expectEnd is expectState for the testbed's coflow, which has been sealed without the word.

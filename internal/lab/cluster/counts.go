@@ -38,3 +38,17 @@ func AwaitFinalCounts(ctx context.Context, c *client.Client) error {
 	}
 	return nil
 }
+
+// AwaitService waits until the log has so many bytes of a coflow that has ended, whose count can rise for a moment. It fails
+// if the count passes that, or becomes exact below it.
+func AwaitService(ctx context.Context, c *client.Client, id client.ID, want int64) error {
+	for {
+		cf, err := c.Get(ctx, id)
+		got := max(cf.Service, cf.ServiceSaved)
+		if err != nil || got == want {
+			return err
+		} else if got > want || !cf.ServiceIsLowerBound || !clock.Pause(ctx, 20*time.Millisecond) {
+			return fmt.Errorf("coflow %d was served %d bytes, want %d", id, got, want)
+		}
+	}
+}
