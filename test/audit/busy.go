@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,21 +30,6 @@ func occupyCores() {
 		if cores.IsSet(core) {
 			left--
 			check(exec.Command("taskset", "-c", fmt.Sprint(core), "nice", "-n", setting("SPINNER_NICE", "0"), "sh", "-c", "while :; do :; done").Start())
-		}
-	}
-}
-
-// allocated keeps the allocation on the heap.
-var allocated atomic.Pointer[[32 << 10]byte]
-
-// watchAllocations reports each time that an allocation has taken longer than buffering. Go's collector holds up whoever allocates,
-// as a reader does and the probe does not, for as long as its own threads are short of a core.
-func watchAllocations(waited func(from, to int64)) {
-	for ; ; sleep(step) {
-		began := now()
-		allocated.Store(new([32 << 10]byte))
-		if ended := now(); ended-began > buffering {
-			waited(began, ended)
 		}
 	}
 }

@@ -233,6 +233,13 @@ func (v *verdict) exactlyOnce(p string) {
 			v.blame(when(misinformed, "sender-misinformed"), p, a.Send.Finished, "%v failed though both applications lived: sender %q, receiver %q", a, a.Send.Err, a.Recv.Err)
 		}
 	}
+	for _, a := range v.Refused {
+		v.checked[p]++
+		disturbed := a.Send.Err == killed || v.hit(a.Send.Started, a.Send.Finished, func(f *fault) bool { return a.ownAgents(f) || a.ownPath(f) || a.ownPrograms(f) })
+		if a.written() > 0 || !strings.Contains(a.Send.Err, "encrypt_payload") && !disturbed {
+			v.fail(p, a.Send.Started, "%v: its agents encrypt, and did not refuse its claim for that reason: %q", a, a.Send.Err)
+		}
+	}
 	v.worst[p] = fmt.Sprintf("%d attempts failed visibly, and an end waited at most %.1f s to hear of it; %d spoiled on purpose were noticed", failed, s(longest), canaries)
 }
 
@@ -243,14 +250,6 @@ func count(attempts []*attempt, arrived bool) (n int) {
 		}
 	}
 	return n
-}
-
-// leftUnheard says whether one of a connection's programs had written and left by t, with no error, and the other never
-// read it. A client that pulls nothing has still written its key.
-func (a *attempt) leftUnheard(t int64) bool {
-	left := func(e end) bool { return e.Err == "" && e.Finished != 0 && e.Finished < t }
-	return a.connection() && a.firstByte() == never &&
-		(left(a.Send) && (a.written() > 0 || a.Recv.GivenUp) || left(a.Recv) && a.Pull && a.Send.GivenUp)
 }
 
 // lostBytes says whether a connection took bytes from its writer that its reader never got. The last write may have failed,
@@ -301,37 +300,37 @@ func (v *verdict) completeAfterAck(p string) {
 // arrivedBefore judges the first answer which says that a coflow is complete. One that says delivered is held to the same rule.
 func (v *verdict) arrivedBefore(p string, first call) {
 	v.checked[p]++
-	name := first.Name
-	sealing := v.firstAsked(name, "seal")
-	madeUpFor := v.Seals[name].AcceptBroken && v.Seals[name].Received
-	if sealing >= first.To {
+	name, seal := first.Name, v.Seals[first.Name]
+	if v.firstAsked(name, "seal") >= first.To {
 		v.fail(p, first.To, "%s was complete before it was sealed", name)
 		return
 	}
-	arrived := func(id uint64, number uint32) bool {
-		return slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= number && a.taken() <= first.To })
-	}
-	for id := range first.Flows {
-		if !arrived(id, 0) {
-			v.fail(p, first.To, "%s was complete before flow %d had been taken: %v", name, id, v.attempts[name])
+	flows := first.Flows
+	if seal.Tunnels {
+		if !slices.ContainsFunc(v.calls[name], func(k call) bool { return k.Word && k.From < first.To }) {
+			v.fail(p, first.To, "%s has connections, and was complete before its job had given the receivers' word", name)
+		}
+		v.noKnownLoss(p, first)
+		for _, a := range v.attempts[name] {
+			flows = max(flows, a.ID+1)
 		}
 	}
-	// Connections and retries that were delivering before the seal must be waited for.
-	for _, a := range v.attempts[name] {
-		switch whole := a.Recv.Err == "" && a.taken() != never; {
-		case a.leftUnheard(sealing) && !arrived(a.ID, a.Number+1):
-			v.fail(p, first.To, "%v: a program wrote to it and left with no error before the seal, and the coflow is complete though its peer got nothing", a)
-		case a.firstByte() <= sealing && a.lostBytes() && !madeUpFor:
-			v.fail(p, first.To, "%v: it lost bytes, and its coflow is complete without the job's word: writer %q, reader %q", a, a.Send.Err, a.Recv.Err)
-		case a.firstByte() > sealing || arrived(a.ID, a.Number):
-		case a.connection() && whole:
-			v.fail(p, first.To, "%v: its coflow was complete %.3f s before its last byte was taken%s", a, s(a.taken()-first.To),
-				when(v.hit(a.Send.Started, first.To, a.ownAgents), "; one of its agents had a fault"))
-		case a.connection() && a.Send.Err == "":
-			v.fail(p, first.To, "%v: its writer saw no error and its coflow is complete, but its reader got %q", a, a.Recv.Err)
-		case whole && a.Number > 0:
-			v.fail(p, first.To, "%v: the coflow was sealed %.3f s after this retry's first byte, and complete %.3f s before its last",
-				a, s(sealing-a.firstByte()), s(a.taken()-first.To))
+	for id := range flows {
+		least := seal.Attempts[id]
+		if !slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= least && a.taken() <= first.To }) {
+			v.fail(p, first.To, "%s was complete before flow %d had been taken in attempt %d or a later one: %v", name, id, least, v.attempts[name])
+		}
+	}
+}
+
+// noKnownLoss judges an ending other than failed. The leader must know of a loss that hosts in contact saw a second before the
+// seal. A pooled connection's loss may belong to the coflow that had it before.
+func (v *verdict) noKnownLoss(p string, end call) {
+	sealing := v.firstAsked(end.Name, "seal")
+	for _, a := range v.attempts[end.Name] {
+		known := a.Via != viaPool && a.firstByte() != never && a.ended()+sec < sealing && v.away(a).overlap(a.Send.Started, end.To) == 0
+		if known && a.lostBytes() && !v.Seals[end.Name].AcceptBroken {
+			v.fail(p, end.To, "%v: it lost bytes, which its job does not accept, and its coflow has not failed: writer %q, reader %q", a, a.Send.Err, a.Recv.Err)
 		}
 	}
 }

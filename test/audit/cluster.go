@@ -63,7 +63,7 @@ func run(stdin string, args ...string) string {
 }
 
 func newCluster(bin, state string, p plan) *cluster {
-	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Collecting: map[string][]event{}, Deaths: map[int][]int64{}, Returns: map[int][]int64{}, Seals: map[string]client.Seal{}}, bin: bin, state: state, dir: state + "/c",
+	c := &cluster{record: &record{Plan: p, Stalls: map[string][]event{}, Deaths: map[int][]int64{}, Returns: map[int][]int64{}, Seals: map[string]client.Seal{}}, bin: bin, state: state, dir: state + "/c",
 		workers: map[string]*worker{}, logs: map[string][]*eventLog{}, tokens: map[string]string{}, clients: map[string]*client.Client{}}
 	check(os.RemoveAll(c.dir))
 	run("", "mount", "-t", "tmpfs", "none", "/dev/shm")

@@ -38,8 +38,21 @@ func (v *verdict) contact(a *attempt, t int64) int64 {
 	return t
 }
 
-// unknowable is the exception for a count that is short because of proofLost.
-const unknowable = "count-unknowable"
+// withheld judges an answer that shows no count. A leader cannot tell which hosts a job has used, so any that it has not
+// heard will do. It trusts a restarted agent a second after it has heard it.
+func (v *verdict) withheld(p string, k call) {
+	unheard := func(h int) bool {
+		starting := func(f *fault) bool {
+			return slices.Contains(f.Agents, h) && f.From <= k.To && k.From <= v.recovered(h, f)+sec
+		}
+		return v.hostAway(h).overlap(k.From-sec, k.To+1) > 0 || slices.ContainsFunc(v.Faults, starting)
+	}
+	if k.Doubt == "" {
+		v.fail(p, k.To, "%s: %s withholds the count, and does not say why", k.Name, k.Op)
+	} else if !slices.ContainsFunc(v.Plan.everyHost(), unheard) {
+		v.fail(p, k.To, "%s: %s withholds the count, though the leader must have heard every host: %s", k.Name, k.Op, k.Doubt)
+	}
+}
 
 // rollback holds every answer to what the promise would demand if the leader had been lost just before it.
 func (v *verdict) rollback(p string) {
@@ -75,6 +88,10 @@ func (v *verdict) rollback(p string) {
 				continue
 			}
 			v.checked[p]++
+			if k.Service == client.Withheld {
+				v.withheld(p, k)
+				continue
+			}
 			if was := shown[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]; k.Service < was {
 				v.fail(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
 			}
@@ -103,25 +120,16 @@ func (v *verdict) rollback(p string) {
 			if k.State.Ended() {
 				open = min(open, openUntil)
 			}
-			delivered := func(lag int64, proved bool) (n int64) {
+			delivered := func(lag int64) (n int64) {
 				for _, a := range flows {
-					t := open
-					if proved {
-						t = min(t, v.proofLost(a))
-					}
-					n += a.readBy(v.contact(a, t) - lag)
+					n += a.readBy(v.contact(a, open) - lag)
 				}
 				return n
 			}
-			if due := delivered(sec, true); due > k.Service {
+			if due := delivered(sec); due > k.Service {
 				tell(open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
-			} else if due := delivered(sec, false); due > k.Service && !k.LowerBound {
-				tell(open, "%s: %s shows %d, and does not say that it is a lower bound, though %d had been read a second before", name, k.Op, k.Service, due)
-			} else if due > k.Service && !told[unknowable] { // Every running count says so, so that alone must not hide it.
-				told[unknowable] = true
-				v.allow(unknowable, p, open, "%s: %s shows at least %d, and %d had been read a second before", name, k.Op, k.Service, due)
 			}
-			for worst < 5*sec && delivered(worst, true) > k.Service {
+			for worst < 5*sec && delivered(worst) > k.Service {
 				worst += 10 * ms
 			}
 		}
@@ -161,7 +169,7 @@ func (v *verdict) openUntil(end call) int64 {
 
 // finalCount is the least that an answer may show for a coflow that has run its course. Unless it says that it is a lower
 // bound, that is every attempt which had arrived by the end, and all but the last second of the others, whether or not their
-// agents were in contact. Even a lower bound has the size of each flow whose end the leader must have heard of.
+// agents were in contact. Even a lower bound has the size of each stream, unless the job's word stood in for its acknowledgement.
 func (v *verdict) finalCount(k, end call, openUntil int64) (sum int64) {
 	sizes, read := map[uint64]int64{}, map[uint64]int64{}
 	for _, a := range v.attempts[k.Name] {
@@ -171,7 +179,7 @@ func (v *verdict) finalCount(k, end call, openUntil int64) (sum int64) {
 		} else {
 			read[a.ID] += a.readBy(openUntil - sec)
 		}
-		unheard := k.LowerBound && (a.Via == inPlace || v.Seals[k.Name].Received || v.sizeMayBeLost(a, end.To))
+		unheard := k.LowerBound && (a.connection() || v.Seals[k.Name].Received)
 		if arrived && k.State == client.Complete && !unheard {
 			sizes[a.ID] = a.read()
 		}
@@ -191,48 +199,9 @@ const settling = 3 * sec
 // troubled says whether anything happened, from a coflow's registration until its count had settled, that could hide some of
 // its bytes from a leader. A leader cannot know that a host which it does not hear took no part.
 func (v *verdict) troubled(end call) bool {
-	if end.State == client.Unverified || slices.ContainsFunc(v.attempts[end.Name], func(a *attempt) bool { return !a.wentWell() || a.Number > 0 }) {
+	if slices.ContainsFunc(v.attempts[end.Name], func(a *attempt) bool { return !a.wentWell() || a.Number > 0 }) {
 		return true
 	}
 	from := v.registered(end.Name)
 	return slices.ContainsFunc(v.Plan.everyHost(), func(h int) bool { return v.hostAway(h).overlap(from, end.To+settling) > 0 })
-}
-
-// sizeMayBeLost says whether no agent may have been left to tell a connection's size before its coflow ended: its entrance
-// lost its disk, and its exit was away. A stream has no such excuse, since its acknowledgement has its size.
-func (v *verdict) sizeMayBeLost(a *attempt, ended int64) bool {
-	away := func(h int, wiped bool) bool {
-		return slices.ContainsFunc(v.Faults, func(f *fault) bool {
-			return f.From < ended && a.Send.Started < f.To+2*sec && len(f.Unsure) < v.Plan.Hosts && slices.Contains(f.Unsure, h) &&
-				(!wiped || slices.Contains(f.Wiped, h))
-		})
-	}
-	exit := a.Src + a.Dst - a.entrance()
-	return a.connection() && away(a.entrance(), true) && away(exit, false)
-}
-
-// proofLost is when nothing was left to show what a flow had delivered. Both its hosts lost their agents and their disks,
-// with no second of contact for the later one in between, and its reader failed or exited before it could show a receipt.
-// A connection has no receipt.
-func (v *verdict) proofLost(a *attempt) int64 {
-	for _, f := range v.Faults {
-		gone := a.Recv.Err != "" || a.Mortal || a.connection() || slices.Contains(f.Workers, a.Recv.Worker)
-		if !gone || !slices.Contains(f.Wiped, a.Dst) || a.Recv.Finished >= f.To+sec {
-			continue
-		}
-		for _, g := range v.Faults {
-			if !slices.Contains(g.Wiped, a.Src) || g.To < a.Send.Started {
-				continue
-			}
-			later, heard := a.Src, false
-			if g.From < f.From {
-				later = a.Dst
-			}
-			v.hostAway(later).outside(min(f.From, g.From), max(f.From, g.From), func(from, to int64) { heard = heard || to-from > sec })
-			if !heard {
-				return min(f.From, g.From)
-			}
-		}
-	}
-	return never
 }

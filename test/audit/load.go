@@ -33,15 +33,19 @@ type load struct {
 
 // do records a call that the Go client makes.
 func (c *cluster) do(op, tenant, name string, f func(*client.Client) (client.Coflow, error)) (client.Coflow, error) {
-	k := call{Op: op, Tenant: tenant, Name: name, From: now(), Answer: "ok"}
-	if op == "durable" { // it shows the coflow as it was when it became durable, which may be long ago
+	return c.doCall(call{Op: op, Tenant: tenant, Name: name}, f)
+}
+
+func (c *cluster) doCall(k call, f func(*client.Client) (client.Coflow, error)) (client.Coflow, error) {
+	k.From, k.Answer = now(), "ok"
+	if k.Op == "durable" { // it shows the coflow as it was when it became durable, which may be long ago
 		k.From = c.Start
 	}
-	cf, err := f(c.clients[tenant])
+	cf, err := f(c.clients[k.Tenant])
 	k.To = now()
 	if ended, is := errors.AsType[*client.EndedError](err); is {
 		cf = ended.Coflow
-	} else if refusal, is := errors.AsType[*client.Refusal](err); is && op == "try" {
+	} else if refusal, is := errors.AsType[*client.Refusal](err); is && k.Op == "try" {
 		k.Answer = "refused"
 		if refusal.RetryAfter > 0 {
 			k.Detail = refusal.Reason
@@ -57,7 +61,7 @@ func (c *cluster) do(op, tenant, name string, f func(*client.Client) (client.Cof
 		k.Answer, k.ID = "provisional", uint64(cf.ID)
 	} else if k.Answer == "ok" {
 		k.ID, k.State, k.Sealed, k.Flows, k.Service, k.Detail = uint64(cf.ID), cf.State, cf.Sealed, cf.Flows, cf.Service, cf.Reason
-		k.LowerBound = cf.ServiceIsLowerBound
+		k.LowerBound, k.Doubt = cf.ServiceIsLowerBound, cf.ServiceInDoubt
 	}
 	c.add(k)
 	return cf, err
@@ -85,6 +89,7 @@ func (c *cluster) ask(n *node, method, tenant, name string) {
 			Sealed       bool
 
 			ServiceIsLowerBound bool
+			ServiceInDoubt      string
 		}
 	}
 	k := call{Op: strings.ToLower(method) + "@" + n.name, Tenant: tenant, Name: name, From: now(), Answer: "unknown"}
@@ -92,7 +97,7 @@ func (c *cluster) ask(n *node, method, tenant, name string) {
 	k.To = now()
 	if cf := a.Coflow; status == 200 {
 		k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, k.Detail = "ok", cf.ID, states[cf.State], cf.Sealed, cf.Flows, cf.ServiceBytes, cf.Reason
-		k.LowerBound = cf.ServiceIsLowerBound
+		k.LowerBound, k.Doubt = cf.ServiceIsLowerBound, cf.ServiceInDoubt
 	} else if a.Code == "not_found" {
 		k.Answer = "absent"
 	}
@@ -108,12 +113,13 @@ func (l *load) name(tenant, kind string) string {
 }
 
 // job runs one coflow as a framework would. Its fate is "", "watched", "cancelled", or "vouched" if it seals as
-// Spark does: it accepts broken connections, and gives the receivers' word if every flow has arrived in the end.
+// Spark does, and accepts broken connections. It gives the receivers' word only once every flow has arrived.
 func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	name, ctx := l.name(tenant, kind), l.ctx
 	var twin sync.WaitGroup
 	provisional := rand.IntN(3) == 0
-	if !provisional && rand.IntN(7) == 0 { // a provisional name must not be shared
+	// A provisional name must not be shared, and the twin registers for streams.
+	if !provisional && !flows[0].connection() && rand.IntN(7) == 0 {
 		twin.Go(func() { l.ask(l.coords[rand.IntN(len(l.coords))], "Register", tenant, name) })
 	}
 	home := rand.IntN(len(l.agents))
@@ -167,49 +173,72 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	var moving sync.WaitGroup
 	var underWay sync.WaitGroup
 	var arrived atomic.Int64
+	redone := make([]atomic.Uint32, len(flows))
 	for id, f := range flows {
 		underWay.Add(1)
 		begun := sync.OnceFunc(underWay.Done)
 		moving.Go(func() {
-			if l.flow(cf, uint64(id), f, ended, begun) {
+			if l.flow(cf, uint64(id), f, ended, begun, &redone[id]) {
 				arrived.Add(1)
 			}
 			begun()
 		})
 	}
-	seal := client.FirstFlows(len(flows))
-	if flows[0].connection() {
-		seal = (client.Seal{Tunnels: true})
-		if rand.IntN(3) > 0 {
-			for _, f := range flows {
-				seal.Hosts = append(seal.Hosts, hostName(f.entrance()))
-			}
-		}
-		if fate == "vouched" {
-			moving.Wait()
-			seal.AcceptBroken, seal.Received = true, arrived.Load() == int64(len(flows))
-		}
-		l.mu.Lock()
-		l.Seals[name] = seal
-		l.mu.Unlock()
-	}
+	hasWord := func() bool { return arrived.Load() == int64(len(flows)) }
 	if flows[0].Early {
 		underWay.Wait()
 		sleep(rand.Int64N(1 + flows[0].Dawdle))
 	} else if flows[0].connection() || rand.IntN(2) == 0 {
 		moving.Wait()
 	}
+	seal := client.FirstFlows(len(flows))
+	if flows[0].connection() { // One in four of the jobs that could give the word keeps it back.
+		seal = client.Seal{Tunnels: true, AcceptBroken: fate == "vouched", Received: hasWord() && (fate == "vouched" || rand.IntN(4) > 0)}
+	} else if seal.Received = hasWord() && rand.IntN(4) == 0; flows[0].Again && (flows[0].Early || rand.IntN(3) > 0) {
+		seal.Attempts = map[client.FlowID]uint32{0: max(1, redone[0].Load())} // It may be yet to open.
+	}
+	l.mu.Lock()
+	l.Seals[name] = seal
+	l.mu.Unlock()
+	sealing := call{Op: "seal", Tenant: tenant, Name: name, Word: seal.Received}
 	if cf.Provisional && rand.IntN(2) == 0 {
-		k := call{Op: "seal", Tenant: tenant, Name: name, From: now(), Answer: "delivered", Flows: seal.Flows.Len()}
+		k := sealing
+		k.From, k.Answer, k.Flows = now(), "delivered", seal.Flows.Len()
 		if err := l.drivers[tenant][home].SealAndWaitDelivered(ctx, cf.ID, seal); err != nil {
 			k.Answer, k.Detail = "unknown", err.Error()
 		}
 		k.To = now()
 		l.add(k)
 	}
-	l.do("seal", tenant, name, func(c *client.Client) (client.Coflow, error) { return c.Seal(ctx, cf.ID, seal) })
+	send := func(c *client.Client) (client.Coflow, error) { return c.Seal(ctx, cf.ID, seal) }
+	l.doCall(sealing, send)
 	moving.Wait()
+	if seal.Tunnels && !seal.Received && hasWord() && rand.IntN(2) == 0 { // A repeat adds the word, and races with the ending.
+		seal.Received, sealing.Word = true, true
+		l.doCall(sealing, send)
+	}
 	<-ended
+}
+
+// refusedClaim tries a connection in place, which agents that encrypt must refuse before it has carried a byte.
+func (l *load) refusedClaim(f flow) {
+	name := l.name("slow", "refused")
+	cf, err := l.do("register", "slow", name, func(c *client.Client) (client.Coflow, error) {
+		return c.Register(l.ctx, client.Registration{Name: name, Entrances: []string{hostName(f.entrance())}})
+	})
+	if err != nil {
+		return
+	}
+	a := &attempt{Tenant: cf.Tenant, Name: name, Spec: f}
+	o := order{Op: "send", Tenant: cf.Tenant, Ticket: cf.Ticket, Key: rand.Uint64(), Spec: f}
+	send := l.workers[workerName(f.Src, false)].do(&a.Send, o)
+	if !l.within(time.Minute, send.done) {
+		send.abort()
+	}
+	l.mu.Lock()
+	l.Refused = append(l.Refused, a)
+	l.mu.Unlock()
+	l.do("cancel", "slow", name, func(c *client.Client) (client.Coflow, error) { return c.Cancel(l.ctx, cf.ID, "audit") })
 }
 
 func closed(c <-chan struct{}) bool {
@@ -232,8 +261,9 @@ func (l *load) within(d time.Duration, c <-chan struct{}) bool {
 }
 
 // flow repeats a flow with a higher attempt until it has arrived, or the coflow has ended. It calls begun if the flow
-// is Early, and what should be its last attempt has delivered a byte. It reports whether the flow has arrived.
-func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, begun func()) bool {
+// is Early, and what should be its last attempt has delivered a byte. If it sends the flow Again, it stores the first such
+// attempt's number in redone. It reports whether the flow has arrived.
+func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, begun func(), redone *atomic.Uint32) bool {
 	elsewhere := func() {
 		if !f.connection() && f.Until == 0 && f.Flaw == "" {
 			f.Src, f.Dst = rand.IntN(l.Plan.Hosts), rand.IntN(l.Plan.Hosts)
@@ -294,6 +324,7 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 			}
 			elsewhere()
 			f.Reader, redo, owed = "last", true, true
+			redone.Store(number + 1)
 			continue
 		}
 		// An end whose peer died before they had met cannot know. Any other is left alone, and must end by itself.
@@ -361,7 +392,7 @@ func (l *load) start() {
 			l.job("slow", "waves", "watched", flow{Src: (h + 3) % hosts, Dst: h, Until: l.until - 4*sec, Waves: true, Mortal: h%2 == 1})
 		})
 	}
-	if l.Plan.InPlace {
+	if l.Plan.takesClaims() {
 		for _, p := range [][2]int{{3, 1}, {5, 0}} {
 			l.jobs.Go(func() {
 				for ; now() < l.until; sleep(200 * ms) { // a broken connection may fail the coflow, and the load must go on
@@ -424,9 +455,14 @@ func (l *load) start() {
 	l.every(7, 8, 40, connections(viaPool, ""))
 	l.every(20, 2, 20, connections(viaTunnel, "vouched"))
 	l.every(21, 2, 20, connections(viaPool, "vouched"))
-	if l.Plan.InPlace {
+	if l.Plan.takesClaims() {
 		l.every(8, 5, 100, connections(inPlace, ""))
 		l.every(22, 2, 20, connections(inPlace, "vouched"))
+	} else if l.Plan.InPlace {
+		l.every(8, 5, 100, func(r *rand.Rand) {
+			src := r.IntN(hosts)
+			l.refusedClaim(flow{Src: src, Dst: (src + 1 + r.IntN(hosts-1)) % hosts, Size: 1000, Via: inPlace})
+		})
 	}
 	// A task dies after its last byte, and is run again elsewhere: before the seal, after it, or after the completion.
 	l.every(9, 5, 40, func(r *rand.Rand) {

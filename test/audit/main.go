@@ -32,6 +32,9 @@ type plan struct {
 
 func (p plan) port() float64 { return float64(p.Mbps) * 1e6 / 8 }
 
+// takesClaims says whether connections run in place. Agents that encrypt must refuse every claim.
+func (p plan) takesClaims() bool { return p.InPlace && !p.Encrypt }
+
 func (p plan) everyHost() (all []int) {
 	for h := range p.Hosts {
 		all = append(all, h)
@@ -77,7 +80,6 @@ func main() {
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
 		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
-	p.Encrypt = p.Encrypt && !p.InPlace // Agents that encrypt refuse every claim.
 	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
 	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-in-place-again.md.
 	p.BusyCores = setting("BUSY_CORES", false)
@@ -148,7 +150,7 @@ func (c *cluster) lookAtAll() {
 		for _, cf := range list {
 			delete(unseen, [2]string{tenant, cf.Name})
 			c.add(call{Op: "last", Tenant: tenant, Name: cf.Name, From: from, To: now(), Answer: "ok", Detail: cf.Reason,
-				ID: uint64(cf.ID), State: cf.State, Sealed: cf.Sealed, Flows: cf.Flows, Service: cf.Service, LowerBound: cf.ServiceIsLowerBound})
+				ID: uint64(cf.ID), State: cf.State, Sealed: cf.Sealed, Flows: cf.Flows, Service: cf.Service, LowerBound: cf.ServiceIsLowerBound, Doubt: cf.ServiceInDoubt})
 		}
 	}
 	for key := range unseen {
@@ -182,14 +184,15 @@ func (c *cluster) gather() {
 	for _, a := range c.Attempts {
 		byTask[a.Send.Task], byTask[a.Recv.Task] = a, a
 	}
+	for _, a := range c.Refused {
+		byTask[a.Send.Task] = a
+	}
 	for name, logs := range c.logs {
 		for _, log := range logs {
 			log.each(func(e event) {
 				switch a := byTask[e.Task]; {
 				case e.Kind == evStall:
 					c.Stalls[name] = append(c.Stalls[name], e)
-				case e.Kind == evCollecting:
-					c.Collecting[name] = append(c.Collecting[name], e)
 				case a == nil:
 					c.Notes = append(c.Notes, finding{"exactly_once", fmt.Sprintf("at %.3f s: %s accepted a connection or a flow twice", s(e.From-c.Start), name)})
 				case e.Kind == evWrite:
@@ -216,8 +219,9 @@ func (c *cluster) gather() {
 func (r *record) dump(path string) {
 	var text strings.Builder
 	for _, k := range r.Calls {
-		fmt.Fprintf(&text, "%.4f %.4f %s %s %s id=%d %v sealed=%v flows=%d service=%d%s %s\n",
-			s(k.From-r.Start), s(k.To-r.Start), k.Name, k.Op, k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, when(k.LowerBound, "+"), k.Detail)
+		fmt.Fprintf(&text, "%.4f %.4f %s %s %s id=%d %v sealed=%v flows=%d service=%d%s %s%s%s\n",
+			s(k.From-r.Start), s(k.To-r.Start), k.Name, k.Op, k.Answer, k.ID, k.State, k.Sealed, k.Flows, k.Service, when(k.LowerBound, "+"),
+			when(k.Word, "with the word "), k.Doubt, k.Detail)
 	}
 	for name, seal := range r.Seals {
 		fmt.Fprintf(&text, "%s has the seal %+v\n", name, seal)
@@ -311,6 +315,9 @@ func report(r *record) (exit int) {
 		names[k.ID] = true
 		if k.Answer == "provisional" || k.Answer == "delivered" {
 			kinds[k.Answer]++
+		}
+		if k.Service == client.Withheld {
+			kinds["withheld"]++
 		}
 	}
 	fmt.Println("kinds:", strings.Trim(fmt.Sprint(kinds), "map[]"))

@@ -38,7 +38,8 @@ func plant(r *record, honest *verdict) (missed []string) {
 		}
 	}
 	good := one(func(a *attempt) bool {
-		return a.Success != 0 && a.Size > 1 && a.Flaw == "" && !a.connection() && !a.Again && a.Number == 0 && a.Reader == "" && !a.Mortal && !honest.cancelled(a.Name)
+		return a.Success != 0 && a.Size > 1 && a.Flaw == "" && !a.connection() && !a.Again && a.Number == 0 && a.Reader == "" && !a.Mortal && !honest.cancelled(a.Name) &&
+			!honest.Seals[a.Name].Received
 	})
 	every := func(*attempt) bool { return true }
 	lone := func(a *attempt) bool { return a.Until != 0 && a.Src == r.Plan.Hosts-2 }
@@ -68,7 +69,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 	calm := new(attempt)
 	if i := slices.IndexFunc(r.Attempts, func(a *attempt) bool {
 		return a.Via == viaTunnel && a.Success != 0 && a.wentWell() && a.Size > 1 && !a.Early && len(honest.attempts[a.Name]) == 1 && complete(a) &&
-			!honest.Seals[a.Name].AcceptBroken && honest.excused(a).overlap(a.Send.Started-sec, a.ended()+sec) == 0
+			honest.Seals[a.Name].Received && !honest.Seals[a.Name].AcceptBroken && honest.excused(a).overlap(a.Send.Started-sec, a.ended()+sec) == 0
 	}); i >= 0 {
 		calm = r.Attempts[i]
 	}
@@ -127,12 +128,37 @@ func plant(r *record, honest *verdict) (missed []string) {
 			r.Faults = append(slices.Clip(r.Faults), &fault{From: at, To: at, Agents: hosts, Unsure: hosts, Workers: workersOf(hosts)})
 		}
 	}
+	// sealed gives calm's coflow another seal of connections.
 	sealed := func(seal client.Seal) func(*record) {
+		seal.Tunnels = true
 		return func(r *record) {
 			r.Seals = maps.Clone(r.Seals)
 			r.Seals[calm.Name] = seal
+			for i, k := range r.Calls {
+				if k.Name == calm.Name {
+					r.Calls[i].Word = k.Word && seal.Received
+				}
+			}
 		}
 	}
+	wordless := sealed(client.Seal{})
+	// lostEarlier adds an attempt that lost bytes well before calm began.
+	lostEarlier := func(r *record) {
+		at := calm.Send.Started - 2*sec
+		failed := end{Started: at, Finished: at, Err: "reset"}
+		r.Attempts = append(r.Attempts, &attempt{Name: calm.Name, Spec: calm.Spec, Send: failed, Recv: failed,
+			Writes: []event{{From: at, N: 2}, {From: at, Off: 2, N: 1}}, Reads: []event{{From: at, To: at, N: 1}}})
+	}
+	withheld := func(why string, more func(*record)) func(*record) {
+		return func(r *record) {
+			more(r)
+			answer(lastOf("steady"), func(k *call) { k.Service, k.Doubt = client.Withheld, why })(r)
+		}
+	}
+	named := one(func(a *attempt) bool {
+		least := honest.Seals[a.Name].Attempts[a.ID]
+		return least > 0 && a.Number == least && len(honest.attempts[a.Name]) == 2 && a.wentWell() && a.Size > 1 && complete(a)
+	})
 	allRestart := func(r *record) {
 		r.Faults = append(slices.Clip(r.Faults), &fault{From: r.Start, To: honest.last, Agents: r.Plan.everyHost(), Unsure: r.Plan.everyHost()})
 	}
@@ -157,17 +183,26 @@ func plant(r *record, honest *verdict) (missed []string) {
 			a.Writes, a.Send.Err, a.Recv.Err = append(a.Writes, event{From: a.ended(), Off: a.Size + 1, N: 1}), "reset", "reset"
 		})},
 		{"complete_after_ack", "a failure for a death that lost nothing", fails("lost", near(own))},
-		{"complete_after_ack", "a failure for a bystander's reboot", fails("lost", reboots(ms), sealed(client.Seal{}))},
+		{"complete_after_ack", "a failure for a bystander's reboot", fails("lost", reboots(ms), wordless)},
 		{"complete_after_ack", "a failure for a loss that was accepted", fails("lost", broke, near(own), sealed(client.Seal{AcceptBroken: true}))},
-		{"complete_after_ack", "unverified with no fault", unverified("unheard", noFaults, sealed(client.Seal{}))},
-		{"complete_after_ack", "unverified with no reason", unverified("", near(own))},
-		{"complete_after_ack", "unverified for a host that the seal did not ask", unverified("unheard", noFaults, reboots(ms), sealed(connectionSeal(calm.Spec)))},
-		{"complete_after_ack", "unverified for a reboot long before", unverified("unheard", noFaults, reboots(-2200*ms), sealed(client.Seal{}))},
-		{"complete_after_ack", "unverified despite the receivers' word", unverified("unheard", near(own), sealed(client.Seal{Received: true}))},
-		{"complete_after_ack", "unverified streams", ends(stream.Name, client.Unverified, "unheard", allRestart)},
+		{"complete_after_ack", "complete without the word", wordless},
+		{"complete_after_ack", "complete with only broken connections accepted", sealed(client.Seal{AcceptBroken: true})},
+		{"complete_after_ack", "complete after a known loss", ends(calm.Name, client.Complete, "", noFaults, lostEarlier)},
+		{"complete_after_ack", "complete before the attempt that the seal names", flows(named, late)},
+		{"complete_after_ack", "unverified after a known loss", unverified(noWord, noFaults, wordless, lostEarlier)},
+		{"complete_after_ack", "unverified before the last byte", unverified(noWord, noFaults, wordless, onCalm(func(a *attempt) {
+			a.Reads = append([]event{{From: a.Send.Started, To: a.Send.Started, N: 1}}, event{From: never - 1, To: never - 1, Off: 1, N: a.Size - 1})
+		}))},
+		{"complete_after_ack", "a doubt with no fault", unverified(noWord+doubt, noFaults, wordless)},
+		{"complete_after_ack", "unverified with no reason", unverified("", near(own), wordless)},
+		{"complete_after_ack", "a doubt for a bystander's reboot", unverified(noWord+doubt, noFaults, reboots(ms), wordless)},
+		{"complete_after_ack", "unverified despite the receivers' word", unverified(noWord, near(own))},
+		{"service_rollback", "a count that is withheld with no reason", withheld("", allRestart)},
+		{"service_rollback", "a count that is withheld with every host heard", withheld("unheard", noFaults)},
+		{"complete_after_ack", "unverified streams", ends(stream.Name, client.Unverified, noWord, allRestart)},
 		{"registration_durable", "unverified after complete", answer(lastOf("tunnel"), func(k *call) { k.State = client.Unverified })},
 		{"service_rollback", "a final count that lacks a byte, and does not say so", finalCount(calm.Name, calm.Size-1, false, allRestart)},
-		{"service_rollback", "the same of an unverified coflow", finalCount(calm.Name, calm.Size-1, false, allRestart, unverified("unheard"))},
+		{"service_rollback", "the same of an unverified coflow", finalCount(calm.Name, calm.Size-1, false, allRestart, unverified(noWord))},
 		{"service_rollback", "a lower bound with no fault", finalCount(calm.Name, never, true, noFaults)},
 		{"service_rollback", "a lower bound that lacks an acknowledged stream", finalCount(stream.Name, stream.Size-1, true, allRestart)},
 		{"service_rollback", "lower bounds that stay at nothing", func(r *record) {
@@ -240,13 +275,18 @@ func plant(r *record, honest *verdict) (missed []string) {
 		defects = append(defects, defect{"service_rollback", "counts in place that are too high", counts(1 << 40)},
 			defect{"service_rollback", "counts in place that stay at nothing", counts(0)})
 	}
+	if len(r.Refused) > 0 {
+		defects = append(defects, defect{"exactly_once", "a claim that agents which encrypt have taken", func(r *record) {
+			r.Refused[0] = &attempt{Writes: []event{{N: 1}}}
+		}})
+	}
 	planted := 0
 	for _, d := range defects {
 		if honest.checked[d.promise] == 0 {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Collecting: r.Collecting, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Refused: slices.Clone(r.Refused), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)

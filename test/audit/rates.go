@@ -131,9 +131,6 @@ func (v *verdict) measure(window int64, flows []*attempt) meter {
 		if eager && !workers[a.Recv.Worker] {
 			workers[a.Recv.Worker] = true
 			m.held = append(m.held, v.lateness(a.Recv.Worker)...)
-			for _, e := range v.Collecting[a.Recv.Worker] {
-				m.held = append(m.held, span{e.From, e.To})
-			}
 		}
 		for _, e := range a.Reads {
 			if e.N == 0 {

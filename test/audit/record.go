@@ -45,15 +45,14 @@ type event struct {
 }
 
 const (
-	evWrite      = iota + 1 // about to write N bytes at Off
-	evRead                  // a Read, which gave N bytes at Off
-	evWrong                 // the bytes at Off are not those that belong there
-	evEOF                   // a clean end at Off
-	evConfirm               // about to confirm
-	evSuccess               // the writer's Close returned nil
-	evStall                 // the process overslept
-	evCollecting            // an allocation waited for Go's collector
-	evOpened                // when the pooled connection that it uses was opened
+	evWrite   = iota + 1 // about to write N bytes at Off
+	evRead               // a Read, which gave N bytes at Off
+	evWrong              // the bytes at Off are not those that belong there
+	evEOF                // a clean end at Off
+	evConfirm            // about to confirm
+	evSuccess            // the writer's Close returned nil
+	evStall              // the process overslept
+	evOpened             // when the pooled connection that it uses was opened
 )
 
 type eventLog struct {
@@ -97,7 +96,9 @@ type call struct {
 	Sealed           bool
 	Flows            uint64
 	Service          int64
-	LowerBound       bool // the answer says that Service may be short
+	LowerBound       bool   // the answer says that Service may be short
+	Doubt            string // why Service is withheld
+	Word             bool   // a seal passed on the receivers' word
 }
 
 // An end is the sending or the receiving task of an attempt.
@@ -144,19 +145,19 @@ type fault struct {
 }
 
 type record struct {
-	mu         sync.Mutex
-	Plan       plan
-	Start      int64
-	Began      time.Time // the same, by the clock of the logs
-	Calls      []call
-	Attempts   []*attempt
-	Faults     []*fault
-	Deaths     map[int][]int64        // by host: when its agent was killed or told to stop
-	Returns    map[int][]int64        // by host: when its agent had started after a reboot
-	Seals      map[string]client.Seal // by name, for coflows of connections
-	Stalls     map[string][]event     // by worker
-	Collecting map[string][]event     // likewise
-	Notes      []finding              // what the driver saw for itself
+	mu       sync.Mutex
+	Plan     plan
+	Start    int64
+	Began    time.Time // the same, by the clock of the logs
+	Calls    []call
+	Attempts []*attempt
+	Refused  []*attempt // claims that agents which encrypt must refuse; only their senders ran
+	Faults   []*fault
+	Deaths   map[int][]int64        // by host: when its agent was killed or told to stop
+	Returns  map[int][]int64        // by host: when its agent had started after a reboot
+	Seals    map[string]client.Seal // by name: the first seal of each job
+	Stalls   map[string][]event     // by worker
+	Notes    []finding              // what the driver saw for itself
 }
 
 type finding struct{ Promise, Text string }

@@ -63,7 +63,7 @@ var crowds = []string{"crowded-restart", "in-place-outranked", "in-place-squeeze
 
 func tell(story, bin, state string, p plan) {
 	playable := func(name string) bool {
-		return stories[name] != nil && (p.InPlace || !strings.HasPrefix(name, "in-place"))
+		return stories[name] != nil && (p.takesClaims() || !strings.HasPrefix(name, "in-place"))
 	}
 	names := strings.Split(story, ",")
 	if story == "all" {
@@ -71,7 +71,7 @@ func tell(story, bin, state string, p plan) {
 	}
 	for _, name := range names {
 		if !playable(name) {
-			broken("there is no story %s, or it needs AUDIT_IN_PLACE=1", name)
+			broken("there is no story %s, or it needs AUDIT_IN_PLACE=1 and a seed that does not encrypt", name)
 		}
 	}
 	if len(names) > 1 {
@@ -132,13 +132,25 @@ func soon(seconds time.Duration) context.Context {
 	return ctx
 }
 
-// registerAt gives a ticket whose connections need no leader.
-func (c *cluster) registerAt(entrance int, name string) client.Coflow {
-	return must(c.clients["small"].Register(soon(10), client.Registration{Name: name, Entrances: []string{hostName(entrance)}}))
+// register is for streams.
+func (c *cluster) register(tenant, name string) client.Coflow { return c.registerFor("", tenant, name) }
+
+// registerFor is for flows that go one way or another. Any entrance stands for all hosts.
+func (c *cluster) registerFor(via, tenant, name string) client.Coflow {
+	r := client.Registration{Name: name}
+	if via != "" {
+		r.Entrances = []string{hostName(0)}
+	}
+	return must(c.clients[tenant].Register(soon(10), r))
 }
 
-func (c *cluster) register(tenant, name string) client.Coflow {
-	return must(c.clients[tenant].Register(soon(10), client.Registration{Name: name}))
+// lookUntil returns a coflow once it is as wanted, or as it is after 10 s.
+func (c *cluster) lookUntil(cf client.Coflow, wanted func(client.Coflow) bool) client.Coflow {
+	for until := now() + 10*sec; ; sleep(20 * ms) {
+		if cf = must(c.clients[cf.Tenant].Get(soon(10), cf.ID)); wanted(cf) || now() > until {
+			return cf
+		}
+	}
 }
 
 func (c *cluster) stateOf(cf client.Coflow) string {
@@ -443,7 +455,8 @@ func forgottenCapacity(c *cluster) {
 	look("after a restart with an empty data directory")
 }
 
-// unseenTunnel seals a coflow whose tunnel is carrying bytes, while the leader may not know of that.
+// unseenTunnel seals a coflow whose tunnel is carrying bytes, while the leader may not know of that. With no word it must end
+// unverified, and the tunnel must go on.
 func unseenTunnel(c *cluster) {
 	jobs := c.clients["small"]
 	f := flow{Src: 0, Dst: 1, Size: int64(2 * c.Plan.port()), Via: viaTunnel}
@@ -472,7 +485,7 @@ func unseenTunnel(c *cluster) {
 			return func() { heal(); start() }
 		}, 0},
 	} {
-		cf := c.registerAt(f.entrance(), try.name)
+		cf := c.registerFor(viaTunnel, "small", try.name)
 		mend := try.before()
 		sleep(try.lead)
 		send, recv := c.move(cf, 0, 0, f)
@@ -486,12 +499,15 @@ func unseenTunnel(c *cluster) {
 		mendToo()
 		c.say("%s: SealAndWait says %v %v when the server has %d of %d bytes; then client %q, server %q with %d; the coflow is %s",
 			try.name, ended.State, err, had, f.Size, send.outcome(20), recv.outcome(5), recv.bytes(), c.stateOf(cf))
-		if err == nil && had < f.Size*9/10 { // the rest might be in the server's socket
-			c.note("complete_after_ack", "%s: complete with %d of %d bytes delivered", try.name, had, f.Size)
+		if err == nil || try.name == "no fault" && had < f.Size*9/10 { // the rest might be in the server's socket
+			c.note("complete_after_ack", "%s: %v with no word, and %d of %d bytes delivered", try.name, ended.State, had, f.Size)
+		}
+		if send.outcome(1) != "ok" || recv.outcome(1) != "ok" || recv.bytes() != f.Size {
+			c.note("exactly_once", "%s: the tunnel did not outlive its coflow's seal", try.name)
 		}
 		c.well(30 * sec)
 		sleep(4 * sec)
-		if c.stateOf(cf) != "complete" {
+		if !allRead(c.stateOf(cf)) {
 			c.note("complete_after_ack", "%s: 4 s after the fault the coflow is %s", try.name, c.stateOf(cf))
 		}
 	}
@@ -501,7 +517,7 @@ func unseenTunnel(c *cluster) {
 func longSilence(begin func(c *cluster) (end func())) func(*cluster) {
 	return func(c *cluster) {
 		jobs, until := c.clients["small"], now()+90*sec
-		stream, tunnel, late := c.register("small", "stream"), c.register("small", "tunnel"), c.registerAt(1, "late tunnel")
+		stream, tunnel, late := c.register("small", "stream"), c.registerFor(viaTunnel, "small", "tunnel"), c.registerFor(viaTunnel, "small", "late tunnel")
 		send, recv := c.move(stream, 0, 0, flow{Src: 0, Dst: 1, Until: until})
 		near, far := c.move(tunnel, 0, 0, flow{Src: 0, Dst: 1, Until: until, Via: viaTunnel})
 		must(jobs.Seal(soon(5), stream.ID, client.FirstFlows(1)))
@@ -559,16 +575,17 @@ func freezeCoordinators(c *cluster) func() {
 }
 
 // deadBystander times small tunnel coflows between h0 and h1 while h7, which has no part in them, is dead.
-// Their seals then name h0, since a seal that names no hosts rightly waits for all.
 func deadBystander(c *cluster) {
-	try := func(when string, hosts ...string) {
-		cf := c.register("small", when)
-		send, _ := c.move(cf, 0, 0, flow{Src: 0, Dst: 1, Size: 1000, Via: viaTunnel})
-		outcome, from := send.outcome(5), now()
-		ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, client.Seal{Tunnels: true, Hosts: hosts})
-		c.say("%s: the tunnel is %s, and the coflow %v %.2f s after its seal (%v)", when, outcome, ended.State, s(now()-from), err)
-		if now()-from > 10*sec {
-			c.note("availability", "%s, a finished coflow was not complete 10 s after its seal", when)
+	try := func(when string) {
+		for _, word := range []bool{true, false} {
+			cf := c.registerFor(viaTunnel, "small", fmt.Sprint(when, ", word ", word))
+			send, _ := c.move(cf, 0, 0, flow{Src: 0, Dst: 1, Size: 1000, Via: viaTunnel})
+			outcome, from := send.outcome(5), now()
+			ended, err := c.clients["small"].SealAndWait(soon(20), cf.ID, client.Seal{Tunnels: true, Received: word && outcome == "ok"})
+			c.say("%s: the tunnel is %s, and the coflow %v %.2f s after its seal (%v)", cf.Name, outcome, ended.State, s(now()-from), err)
+			if now()-from > 10*sec || word && err != nil || !word && !allRead(c.stateOf(cf)) {
+				c.note("availability", "%s: a finished coflow was %s %.1f s after its seal", cf.Name, c.stateOf(cf), s(now()-from))
+			}
 		}
 	}
 	try("with all hosts well")
@@ -578,11 +595,11 @@ func deadBystander(c *cluster) {
 	send.outcome(5)
 	sleep(sec)
 	c.agents[7].stop(syscall.SIGTERM)
-	try("once h7's agent is stopped", "h0")
+	try("once h7's agent is stopped")
 	sleep(65 * sec)
-	try("a minute later", "h0")
+	try("a minute later")
 	must(c.cli("member lead " + c.leaderFirst()[1].name))
-	try("after a change of leader", "h0")
+	try("after a change of leader")
 	c.say("an idle coflow that named h7 as a hint is %s; one whose only flow from h7 had finished is %s", c.stateOf(hinted), c.stateOf(used))
 }
 

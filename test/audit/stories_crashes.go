@@ -66,14 +66,14 @@ func shortCounts(c *cluster) {
 		{"a tunnel's agent is killed ten times", viaTunnel, 10, false, func() { c.restart(agent) }},
 		{"the host reboots in an outage, and loses its disk", "", 1, true, func() { sleep(5 * sec); c.reboot([]int{1}, false, wipe) }},
 	} {
-		all := []client.Coflow{c.register("small", try.name)}
+		all := []client.Coflow{c.registerFor(try.via, "small", try.name)}
 		if try.outage {
 			kill(c.coords...)
 		}
 		readers, harmed := map[client.ID][]*task{}, map[client.ID]int64{}
 		for round := range try.rounds {
 			if round > 0 && try.via != "" {
-				all = append(all, c.register("small", fmt.Sprint(try.name, ", round ", round)))
+				all = append(all, c.registerFor(try.via, "small", fmt.Sprint(try.name, ", round ", round)))
 			}
 			cf := all[len(all)-1]
 			send, recv := c.move(cf, uint64(round), 0, flow{Src: 0, Dst: 1, Until: never, Via: try.via})
@@ -94,7 +94,7 @@ func shortCounts(c *cluster) {
 		kill(leader)
 		var read, count, lacking int64
 		for _, cf := range all {
-			cf = must(c.clients["small"].Get(soon(10), cf.ID))
+			cf = c.lookUntil(cf, func(cf client.Coflow) bool { return cf.Service != client.Withheld })
 			due, by := int64(0), never
 			if cf.State == client.Failed && try.via != "" {
 				by = harmed[cf.ID] - sec

@@ -16,7 +16,7 @@ func outranked(vias ...string) func(*cluster) {
 	return func(c *cluster) {
 		for _, via := range vias {
 			name := cmp.Or(via, "stream")
-			send, recv := c.move(c.register("slow", name), 0, 0, flow{Src: 1, Dst: 0, Until: never, Via: via})
+			send, recv := c.move(c.registerFor(via, "slow", name), 0, 0, flow{Src: 1, Dst: 0, Until: never, Via: via})
 			sleep(6 * sec)
 			wide := c.register("slow", "wide, beside "+name)
 			for id := range setting("WIDTH", 400) {
@@ -105,7 +105,7 @@ func (c *cluster) crowd(until int64, tenants ...string) {
 // squeezed has four tenants fill a port with small coflows for a minute, beside a fifth with one large flow. There is no fault.
 func squeezed(via string) func(*cluster) {
 	return func(c *cluster) {
-		_, recv := c.move(c.register("steady", "large"), 0, 0, flow{Src: 1, Dst: 0, Until: never, Via: via})
+		_, recv := c.move(c.registerFor(via, "steady", "large"), 0, 0, flow{Src: 1, Dst: 0, Until: never, Via: via})
 		sleep(10 * sec)
 		from := now() + 2*sec
 		c.crowd(from+61*sec, "small", "greedy", "giant", "slow", "small", "greedy", "giant", "slow")

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -41,10 +42,10 @@ func manners(c *cluster) {
 	expect("an idle coflow fails with a reason", ended.State == client.Failed && ended.Reason != "", c.stateOf(cf))
 
 	for _, via := range []string{"", viaTunnel, viaPool, inPlace} {
-		if via == inPlace && !c.Plan.InPlace {
+		if via == inPlace && !c.Plan.takesClaims() {
 			continue
 		}
-		cf = c.register("small", "cancelled "+via)
+		cf = c.registerFor(via, "small", "cancelled "+via)
 		send, recv := c.move(cf, 0, 0, flow{Src: 0, Dst: 1, Size: 1 << 40, Via: via})
 		recv.await(1 << 20)
 		must(jobs.Cancel(soon(5), cf.ID, "audit"))
@@ -80,14 +81,30 @@ func manners(c *cluster) {
 	send := c.half("send", forged, 0, 0, small)
 	expect("an altered ticket opens nothing", failed(send), send.Err)
 
-	cf = c.register("small", "shared")
-	at2 := must(jobs.Register(soon(5), client.Registration{Name: cf.Name, Entrances: []string{"h2"}})) // Only this ticket needs no leader.
+	send = c.half("send", c.register("small", "for streams"), 0, 0, flow{Src: 0, Dst: 1, Size: 1000, Via: viaTunnel})
+	expect("a coflow for streams refuses a connection, and names the remedy", failed(send) && strings.Contains(send.Err, "entrances"), send.Err)
+
+	for caller := range uint64(2) {
+		cf = must(jobs.Register(soon(5), client.Registration{Name: "shared", Entrances: []string{"h2"}, Caller: caller + 1}))
+	}
 	heal := filter("drop", true, ips(c.agents[2:4]...), ips(c.coords...))
-	send, recv := c.move(at2, 0, 0, flow{Src: 2, Dst: 3, Until: now() + 8*sec, Via: viaTunnel})
+	send, recv := c.move(cf, 0, 0, flow{Src: 2, Dst: 3, Until: now() + 8*sec, Via: viaTunnel})
 	recv.await(1)
-	_, err = jobs.SealAndWait(soon(5), cf.ID, connectionSeal(small))
+	_, err = jobs.SealAndWait(soon(5), cf.ID, client.Seal{Tunnels: true, Received: true, Caller: 1})
+	expect("one caller's word does not end a coflow that another shares", errors.Is(err, context.DeadlineExceeded), err)
+	_, err = jobs.SealAndWait(soon(5), cf.ID, client.Seal{Tunnels: true, Received: succeeded(send, recv), Caller: 2})
+	expect("both callers' word completes it, though its hosts are cut off", err == nil, err, send.Err)
+
+	cf = c.register("small", "sent again")
+	succeeded(c.move(cf, 0, 0, small))
+	again := client.FirstFlows(1)
+	again.Attempts = map[client.FlowID]uint32{0: 1}
+	_, err = jobs.SealAndWait(soon(2), cf.ID, again)
+	expect("a seal waits for the attempt that it names", errors.Is(err, context.DeadlineExceeded), err)
+	expect("that retry moves with no leader", succeeded(c.move(cf, 0, 1, flow{Src: 2, Dst: 3, Size: 1 << 20})))
 	heal()
-	expect("a seal waits for a host that shares the name and is cut off", err != nil && succeeded(send, recv), err, send.Err)
+	_, err = jobs.Wait(soon(20), cf.ID)
+	expect("and completes its coflow", err == nil, err)
 
 	cf = c.register("small", "steered")
 	send, recv = c.move(cf, 0, 0, endless)

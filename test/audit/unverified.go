@@ -9,23 +9,34 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 )
 
+// These are parts of the reason of a coflow that ends unverified.
+const (
+	noWord = "the job has not said that its receivers have everything"
+	doubt  = "cannot show that its connections were read to their ends"
+)
+
 // unverified judges the first answer which says that a coflow has ended so.
 func (v *verdict) unverified(p string, k call) {
-	seal, ofConnections := v.Seals[k.Name]
+	seal, sealing := v.Seals[k.Name], v.firstAsked(k.Name, "seal")
+	tookWord := slices.ContainsFunc(v.calls[k.Name], func(s call) bool { return s.Word && s.State == client.Active })
+	hampered := func(a *attempt) bool { return v.hampered(a, k.To) }
 	switch {
-	case !ofConnections:
+	case !seal.Tunnels:
 		v.fail(p, k.To, "%s has only streams, and is unverified (%s)", k.Name, k.Detail)
-	case k.Detail == "":
-		v.fail(p, k.To, "%s is unverified, and gives no reason", k.Name)
-	case v.firstAsked(k.Name, "seal") >= k.To:
+	case !strings.Contains(k.Detail, noWord):
+		v.fail(p, k.To, "%s is unverified, and does not say that the word is missing: %q", k.Name, k.Detail)
+	case sealing >= k.To:
 		v.fail(p, k.To, "%s was unverified before it was sealed", k.Name)
-	case seal.Received:
+	case seal.Received || tookWord:
 		v.fail(p, k.To, "%s is unverified (%s), though its job gave the receivers' word", k.Name, k.Detail)
-	case v.touched(k, v.ownHosts(k.Name)), slices.ContainsFunc(v.attempts[k.Name], func(a *attempt) bool { return v.hampered(a, k.To) }):
-	case len(seal.Hosts) == 0 && v.touched(k, v.Plan.everyHost()):
-		v.allow("connections-unnamed", p, k.To, "%s is unverified (%s), though only other machines had a fault", k.Name, k.Detail)
-	default:
-		v.fail(p, k.To, "%s is unverified (%s), though no fault had touched its hosts", k.Name, k.Detail)
+	case strings.Contains(k.Detail, doubt) && !v.touched(k, v.ownHosts(k.Name)) && !slices.ContainsFunc(v.attempts[k.Name], hampered):
+		v.fail(p, k.To, "%s has a doubt (%s), though no fault had touched its hosts", k.Name, k.Detail)
+	}
+	v.noKnownLoss(p, k)
+	for _, a := range v.attempts[k.Name] {
+		if taken := a.taken(); a.firstByte() <= sealing && k.To < taken && taken != never && v.away(a).overlap(a.Send.Started, k.To) == 0 {
+			v.fail(p, k.To, "%v: its hosts were in contact, and its coflow was over %.3f s before its last byte was taken", a, s(taken-k.To))
+		}
 	}
 }
 

@@ -97,9 +97,6 @@ func (a *app) say(r reply) {
 func workerMain(dir, socket, logPath, address string, serves bool) {
 	a := &app{log: openLog(logPath), out: json.NewEncoder(os.Stdout)}
 	a.pool.broke = func(task uint32) { a.say(reply{Task: task, Broke: true}) }
-	if os.Getenv(occupied) != "" && os.Getenv("AUDIT_STORY") == "" {
-		go watchAllocations(func(from, to int64) { a.log.add(evCollecting, 0, from, to, 0, 0) })
-	}
 	go func() {
 		for os.Getenv("AUDIT_STORY") == "" {
 			t := now()
