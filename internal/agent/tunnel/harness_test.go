@@ -249,17 +249,6 @@ func (b *testbed) awaitUnread(conn *net.TCPConn, n int) {
 	}))
 }
 
-// awaitReset waits without reading, since a program that reads on might yet take all that it is due.
-func (b *testbed) awaitReset(conn *net.TCPConn) {
-	b.await("a program was reset", func() (reset bool) {
-		must(conn.SyscallConn()).Control(func(fd uintptr) {
-			_, err := syscall.Getpeername(int(fd))
-			reset = err != nil
-		})
-		return reset
-	})
-}
-
 // pause returns once all threads of a host's agent have stopped.
 func (b *testbed) pause(host int) (resume func() error) {
 	resume = must(b.Inject(b.ctx, fault.PauseAgent, host))

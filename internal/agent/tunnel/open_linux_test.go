@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -17,4 +18,15 @@ func TestAnIdleUnparkedConnectionOutlastsAShortCut(t *testing.T) {
 	time.Sleep(8 * time.Second)
 	b.check(mend())
 	b.exchange(near, far, 1)
+}
+
+// T131. The reset is a doubt, which the word covers, and no loss.
+func TestACutThatResetsAnIdleUnparkedConnectionKeepsNoCoflowFromCompleting(t *testing.T) {
+	t.Parallel()
+	b := newPoolbed(t, 0)
+	b.dial(1, b.coflow)
+	mend := b.prepareCut()()
+	b.next(tunnel.Broken, 1, tunnel.PeerUnreachable)
+	b.check(mend())
+	b.sealWithWord(b.coflow)
 }

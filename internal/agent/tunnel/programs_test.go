@@ -13,13 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // Ordinary programs close in ordinary ways, and no seal need accept broken connections for them.
-func TestOrdinaryClientsAndServersCompleteTheirCoflow(t *testing.T) {
+func TestOrdinaryClientsAndServersLeaveNoDoubt(t *testing.T) {
 	testenv.Long(t)
 	testenv.Need(t, "curl")
 	testenv.Need(t, "python3")
@@ -50,7 +49,7 @@ func TestOrdinaryClientsAndServersCompleteTheirCoflow(t *testing.T) {
 		t.Run("a server in "+name, func(t *testing.T) {
 			b := newTestbed(t)
 			serve(b)
-			address, interrupt := b.forward("h0", client.Complete)
+			address, interrupt := b.forward("h0", allRead)
 			url := "http://" + address + "/file"
 			const fetch = "import sys, urllib.request as r; sys.stdout.buffer.write(r.build_opener(r.ProxyHandler({})).open(sys.argv[1]).read())"
 			for range 3 {

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A Comparison sets stock Spark against Spark with the plugin, on the same links, by turns. In each turn one tenant
@@ -240,6 +241,9 @@ func (c Comparison) checkScheduled(ctx context.Context, s *Standalone, t *Turn, 
 	return nil
 }
 
+// countPatience is how long after its end a coflow's count may still rise. An executor keeps its connections for a second.
+const countPatience = 3 * time.Second
+
 // Tunnelled waits until all of Spark's coflows have ended, and returns the bytes that the agents have delivered for them all.
 func (s *Standalone) Tunnelled(ctx context.Context) (total int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
@@ -253,7 +257,13 @@ func (s *Standalone) Tunnelled(ctx context.Context) (total int64, err error) {
 		if !ended.State.Ended() {
 			return 0, fmt.Errorf("waiting for the end of %s: %w", cf.Name, err)
 		}
-		total += ended.Service
+		// The driver's word ends a coflow before its hosts have told their last bytes. After a fault no count becomes exact.
+		for ended.ServiceIsLowerBound && time.Since(ended.EndedAt) < countPatience && clock.Pause(ctx, 20*time.Millisecond) {
+			if ended, err = s.Admin.Get(ctx, cf.ID); err != nil {
+				return 0, fmt.Errorf("waiting for the count of %s: %w", cf.Name, err)
+			}
+		}
+		total += max(ended.Service, ended.ServiceSaved)
 	}
 	return total, err
 }

@@ -73,8 +73,10 @@ func TestOneExecutorAmongManyServers(t *testing.T) {
 		t.Errorf("three stages opened %d connections to %d servers", got, hosts*serversEach)
 	}
 	for _, cf := range must(c.Admin.List(ctx, client.Filter{}))(r) {
-		if ended := must(c.Admin.Wait(ctx, cf.ID))(r); ended.Service == 0 {
-			t.Errorf("%s carried nothing", cf.Name)
+		for ended := must(c.Admin.Wait(ctx, cf.ID))(r); ended.Service <= 0; ended = must(c.Admin.Get(ctx, cf.ID))(r) {
+			if !ended.ServiceIsLowerBound {
+				t.Fatalf("%s carried nothing", cf.Name)
+			}
 		}
 	}
 }
