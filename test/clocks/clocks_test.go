@@ -129,9 +129,11 @@ func (s *site) inject(kind fault.Kind, target int) (undo func()) {
 	return func() { s.Helper(); s.check(end()) }
 }
 
-func (s *site) register() client.Coflow {
+func (s *site) registerConnections() client.Coflow { return s.register("h0") }
+
+func (s *site) register(entrances ...string) client.Coflow {
 	s.Helper()
-	cf, err := s.job.Register(s.ctx, client.Registration{})
+	cf, err := s.job.Register(s.ctx, client.Registration{Entrances: entrances})
 	s.check(err)
 	return cf
 }
@@ -359,7 +361,7 @@ func (s *site) loseUpload(meanwhile func()) {
 	startFar()
 	startMembers()
 	s.check(s.AwaitLeases(s.ctx))
-	if ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}); ended.State != client.Unverified {
+	if ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true}); ended.State != client.Unverified {
 		s.Errorf("the coflow is %v (%v), although its bytes were never read", ended.State, err)
 	}
 }
@@ -386,7 +388,7 @@ func TestNoClockFailsASoundCoflow(t *testing.T) {
 			t.Run(whose+" "+name, func(t *testing.T) {
 				s := newSite(t)
 				time.Sleep(time.Second) // Both agents write their files.
-				cf, vouched := s.register(), s.register()
+				cf, vouched := s.registerConnections(), s.registerConnections()
 				starts := []func(){s.inject(fault.KillCoordinators, 0), s.inject(fault.KillAgent, 0), s.inject(fault.KillAgent, 1)}
 				s.setClocks(jump, nodes...)
 				for _, start := range starts {
@@ -394,24 +396,23 @@ func TestNoClockFailsASoundCoflow(t *testing.T) {
 				}
 				s.check(s.AwaitLeases(s.ctx))
 				s.wantEnd(cf, client.Unverified)
-				s.wantEnd(s.register(), client.Complete)
-				_, err := s.job.SealAndWait(s.ctx, vouched.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}, Received: true})
+				s.wantEnd(s.registerConnections(), client.Complete)
+				_, err := s.job.SealAndWait(s.ctx, vouched.ID, client.Seal{Tunnels: true, Received: true})
 				s.check(err)
 			})
 		}
 	}
 }
 
-// The leader that wakes can still tell which coflows are older than a reboot.
 func TestStoppedCoordinatorsHideNoReboot(t *testing.T) {
 	s := newSite(t)
 	time.Sleep(time.Second) // Both agents write their files.
-	cf := s.register()
+	cf := s.registerConnections()
 	resumeFirst, resumeSecond := s.inject(fault.PauseLeader, 0), s.inject(fault.PauseLeader, 0)
 	s.inject(fault.RebootHost, 0)()
 	time.Sleep(3 * time.Second)
 	resumeSecond()
 	resumeFirst()
 	s.wantEnd(cf, client.Unverified)
-	s.wantEnd(s.register(), client.Complete)
+	s.wantEnd(s.registerConnections(), client.Complete)
 }

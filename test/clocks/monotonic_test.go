@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -67,9 +68,11 @@ func (s *site) moveLeadership(to int) {
 	}
 }
 
+// wantEnd gives the word only if it wants the coflow complete, since nothing else may decide that.
 func (s *site) wantEnd(cf client.Coflow, want client.State) {
 	s.Helper()
-	if ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Hosts: []string{"h0"}}); ended.State != want {
+	ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Received: want == client.Complete})
+	if ended.State != want || want == client.Unverified && !strings.Contains(ended.Reason, verdict.NoWord) {
 		s.Errorf("the coflow is %v (%v), want %v", ended.State, err, want)
 	}
 }
@@ -79,7 +82,7 @@ func TestALeaderWhoseClocksStoodStillHidesNoReboot(t *testing.T) {
 	s := newSiteWithNamespaces(t)
 	s.moveMembersApart()
 	before := time.Now()
-	cf := s.register()
+	cf := s.registerConnections()
 	start := s.inject(fault.KillCoordinators, 0)
 	s.inject(fault.RebootHost, 0)()
 	pause := time.Since(before).Truncate(time.Second) + 4*time.Second
@@ -92,16 +95,16 @@ func TestALeaderWhoseClocksStoodStillHidesNoReboot(t *testing.T) {
 	s.wantEnd(cf, client.Unverified)
 }
 
-// N60. Each leader runs on another machine. The first never hears h0's new agent, so the log cannot show that it is the older.
-func TestALeaderOnAnotherMachineKnowsWhichCoflowsAreYoungerThanAReboot(t *testing.T) {
+// N60. Each leader runs on another machine. The first never hears h0's new agent.
+func TestLeadersOnOtherMachinesGoByTheWordAfterAReboot(t *testing.T) {
 	s := newSiteWithNamespaces(t)
-	older := s.register()
+	older := s.registerConnections()
 	start := s.inject(fault.KillCoordinators, 0)
 	s.inject(fault.RebootHost, 0)()
 	resume := s.inject(fault.PauseAgent, 0)
 	start()
 	s.moveMembersApart()
-	unheard := s.register()
+	unheard := s.registerConnections()
 	restart := s.inject(fault.KillLeader, 0)
 	s.register()
 	resume()
@@ -111,7 +114,7 @@ func TestALeaderOnAnotherMachineKnowsWhichCoflowsAreYoungerThanAReboot(t *testin
 	restart()
 	s.awaitMembers()
 	resume = s.inject(fault.PauseAgent, 0)
-	younger := s.register()
+	younger := s.registerConnections()
 	s.inject(fault.KillLeader, 0)
 	s.register()
 	resume()
@@ -122,7 +125,7 @@ func TestALeaderOnAnotherMachineKnowsWhichCoflowsAreYoungerThanAReboot(t *testin
 func TestAnAgentInANewTimeNamespaceHidesNoReboot(t *testing.T) {
 	s := newSiteWithNamespaces(t)
 	time.Sleep(2 * time.Second) // The agent saves its state, so that its successor is not blank.
-	older := s.register()
+	older := s.registerConnections()
 	start := s.inject(fault.KillCoordinators, 0)
 	s.inject(fault.RebootHost, 0)()
 	time.Sleep(time.Second) // The agent writes its files.
@@ -132,7 +135,7 @@ func TestAnAgentInANewTimeNamespaceHidesNoReboot(t *testing.T) {
 	start()
 	s.check(s.AwaitLeases(s.ctx))
 	s.wantEnd(older, client.Unverified)
-	s.wantEnd(s.register(), client.Complete)
+	s.wantEnd(s.registerConnections(), client.Complete)
 }
 
 // awaitExpiry fails unless h0 soon refuses a ticket.
@@ -152,7 +155,7 @@ func (s *site) awaitExpiry(ticket string) {
 // N86. No clock jumps: 15 days pass, in which every coordinator's machine reboots. One coflow stays unfinished.
 func TestAnOldCoflowKeepsNoTicketAlive(t *testing.T) {
 	s := newSiteWithNamespaces(t)
-	cf := s.register()
+	cf := s.registerConnections()
 	start := s.inject(fault.KillCoordinators, 0)
 	s.setClocks(15*day, everyone...)
 	for _, node := range members {

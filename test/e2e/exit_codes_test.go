@@ -127,7 +127,7 @@ func TestAForwardWhoseCoflowIsCancelledFails(t *testing.T) {
 		Hosts: 2, Members: 1, Tenants: []config.Tenant{{Name: "ann", Weight: 1}},
 		Edit: func(c *config.Cluster) { c.TunnelPorts = config.Ports{{First: 8080, Last: 8080}} },
 	})}
-	cf := s.register(t, "ann")
+	cf := s.register(t, "ann", "h0")
 	file := filepath.Join(t.TempDir(), "ticket")
 	check(t, os.WriteFile(file, []byte(cf.Ticket), 0o600))
 	out, stdout := io.Pipe()

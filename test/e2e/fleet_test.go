@@ -107,7 +107,7 @@ func (f fleet) bootWith(disk, name, ip string, open func(*config.Node[config.Hos
 
 // awaitReachable returns once a tunnel from one machine to another's address, and one to its name, lead to that machine.
 func (f fleet) awaitReachable(from, to *machine) {
-	ticket := f.register(f.t, "ann").Ticket
+	ticket := f.register(f.t, "ann", "h0").Ticket
 	api, err := os.ReadFile(tunnel.AddressFile(from.socket))
 	check(f.t, err)
 	for _, target := range []string{to.ip, to.name} {

@@ -169,7 +169,7 @@ func (s *floodedSite) stalledTunnel() {
 		})
 		api, err := os.ReadFile(tunnel.AddressFile(s.Socket(0)))
 		check(s.t, err)
-		request := tunnel.Request{Ticket: s.register(s.t, "bob").Ticket, Host: "h1", Port: uint16(server.Addr().(*net.TCPAddr).Port)}
+		request := tunnel.Request{Ticket: s.register(s.t, "bob", "h0").Ticket, Host: "h1", Port: uint16(server.Addr().(*net.TCPAddr).Port)}
 		opened, err := tunnel.Open(s.ctx, strings.TrimSpace(string(api)), request)
 		check(s.t, err)
 		s.tunnelAddress = opened.Address

@@ -106,9 +106,9 @@ func (s site) logs() string {
 	return all.String()
 }
 
-func (s site) register(t *testing.T, tenant string) client.Coflow {
+func (s site) register(t *testing.T, tenant string, entrances ...string) client.Coflow {
 	t.Helper()
-	cf, err := s.Client(tenant, 0).Register(t.Context(), client.Registration{})
+	cf, err := s.Client(tenant, 0).Register(t.Context(), client.Registration{Entrances: entrances})
 	check(t, err)
 	return cf
 }

@@ -150,7 +150,7 @@ func TestARequestWhoseEventsAreUnreadKeepsItsPlace(t *testing.T) {
 	t.Parallel()
 	s := newSiteWith(t, 1, 1, 100*coflow.Mbps, func(c *config.Cluster) { c.MaxTunnels = 1 })
 	open := func() (_ net.Conn, _ client.ID, answer string) {
-		conn, cf := s.toTunnelAPI(0), s.register("bob")
+		conn, cf := s.toTunnelAPI(0), s.register("bob", "h0")
 		body := fmt.Sprintf(`{"ticket":%q,"host":"h0","port":1,"any_user":true}`, cf.Ticket)
 		fmt.Fprintf(conn, "POST /v1/tunnel HTTP/1.1\r\nHost: agent\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -212,7 +212,7 @@ func TestShufflesCompleteBesideSeveralAttacks(t *testing.T) {
 			_, _ = conn.Write(frames)
 		})
 	}
-	bob, bobs := s.Client("bob", 0), s.register("bob").Ticket
+	bob, bobs := s.Client("bob", 0), s.register("bob", "h0").Ticket
 	for host := range hosts {
 		sparse, next := s.register("bob").Ticket, cluster.HostName((host+1)%hosts)
 		write(s.toAgent(host), 500, func(b []byte, i uint64) []byte {

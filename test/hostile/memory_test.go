@@ -136,7 +136,7 @@ func TestRefusalsThatAPoolsOwnerDoesNotReadAreBounded(t *testing.T) {
 	for name, nowhere := range map[string]string{"short name": "!", "long name": strings.Repeat("!", 15_000)} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 2, 100*coflow.Mbps)
-			conn, ticket := s.toPool(0), s.register("bob").Ticket
+			conn, ticket := s.toPool(0), s.register("bob", "h0").Ticket
 			besiege(t, s.AgentPID(0), 3000, func(i int) {
 				_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
 				for id := range 200 {

@@ -96,9 +96,9 @@ func (s site) admin(line string) string {
 	return out
 }
 
-func (s site) register(tenant string) client.Coflow {
+func (s site) register(tenant string, entrances ...string) client.Coflow {
 	s.t.Helper()
-	cf, err := s.Client(tenant, 0).Register(s.t.Context(), client.Registration{})
+	cf, err := s.Client(tenant, 0).Register(s.t.Context(), client.Registration{Entrances: entrances})
 	check(s.t, err)
 	return cf
 }

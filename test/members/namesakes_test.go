@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // joinAs has a new machine, with a directory and an address of its own, take a host's name.
@@ -22,38 +23,39 @@ func (s *site) joinAs(machine, name string, invitation ...string) {
 	s.start(machine)
 }
 
-// Only the dead host could say whether a program had written to one of its ports.
+// expectNoWord waits for a coflow that must end unverified.
+func (s *site) expectNoWord(job string) {
+	s.Helper()
+	if out, _ := s.try("wait", job, "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "unverified") || !strings.Contains(out, verdict.NoWord) {
+		s.Errorf("%s: %s", job, out)
+	}
+}
+
+// Only the job could say whether a program had written to one of the dead host's ports.
 func TestANamesakeAnswersNoSealForADeadHost(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.start("c0", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
-	for _, job := range []string{"before", "after", "accepting"} {
-		s.run("register", job, "--tenant", "ads")
+	for _, job := range []string{"before", "after", "accepting", "vouched"} {
+		s.run("register", job, "--tenant", "ads", "--entrances", "h0")
 	}
 	s.kill("h0")
 	s.run("host", "remove", "h0")
-	outcome := func(job string, flags ...string) string {
-		s.run(append([]string{"seal", job, "--tenant", "ads", "--tunnels", "--hosts", "h0"}, flags...)...)
-		out, _ := s.try("wait", job, "--tenant", "ads", "--timeout", "30s")
-		return out
+	seal := func(job string, flags ...string) string {
+		return s.run(append([]string{"seal", job, "--tenant", "ads", "--tunnels", "--hosts", "h0"}, flags...)...)
 	}
-	if out := outcome("before"); !strings.Contains(out, "was removed from the cluster") {
-		t.Errorf("before the namesake has joined: %s", out)
-	}
-	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "unverified") {
-		t.Errorf("with a seal that accepts broken connections: %s", out)
-	}
+	seal("before")
+	s.expectNoWord("before")
+	seal("accepting", "--accept-broken")
+	s.expectNoWord("accepting")
 	s.joinAs("h7", "h0")
-	if out := outcome("after"); !strings.Contains(out, "has started or restarted") {
-		t.Errorf("after it has: %s", out)
-	}
-	if out := outcome("accepting", "--accept-broken"); !strings.Contains(out, "unverified") {
-		t.Errorf("a seal that is repeated after it has: %s", out)
-	}
-	s.run("register", "young", "--tenant", "ads")
-	if out := outcome("young"); !strings.Contains(out, "is complete") {
-		t.Errorf("a coflow that is younger than the namesake: %s", out)
+	seal("after")
+	s.expectNoWord("after")
+	seal("accepting", "--accept-broken") // A repeat is no conflict.
+	s.expectNoWord("accepting")
+	if out := seal("vouched", "--received"); !strings.Contains(out, "is complete") {
+		t.Errorf("with the job's word: %s", out)
 	}
 }
 
@@ -69,7 +71,7 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 			s.allowTunnels()
 			s.start("c0", "h0", "h1")
 			s.run("doctor", "--wait", "20s")
-			ticket := s.register(s.connect("ads"), "job").Ticket
+			ticket := s.register(s.connect("ads"), "job", "h0").Ticket
 			leave(s)
 			var answer string
 			if !eventually(20*time.Second, func() bool { answer = s.askForTunnel(ticket); return strings.Contains(answer, "have it join again") }) {
@@ -85,14 +87,14 @@ func TestAHostThatHasLeftTheClusterTakesNoConnection(t *testing.T) {
 	}
 }
 
-// D120. A program could write to either, and no seal would hear of it.
+// D120. A program could write to either, and no leader would hear of it.
 func TestAHostThatHasLeftTheClusterClosesItsPortsAndParkedConnections(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	pool, conn, _ := s.parkConnection()
-	s.run("seal", "job", "--tenant", "ads", "--tunnels")
+	s.run("seal", "job", "--tenant", "ads", "--tunnels", "--received")
 	s.run("wait", "job", "--tenant", "ads", "--timeout", "30s")
-	request := tunnel.Request{Ticket: s.register(s.connect("ads"), "next").Ticket, Host: "h1", Port: 7337}
+	request := tunnel.Request{Ticket: s.register(s.connect("ads"), "next", "h0").Ticket, Host: "h1", Port: 7337}
 	port, err := tunnel.Open(s.within(time.Minute), s.address("h0", tunnelAPIPort), request)
 	s.must(err)
 	defer port.Close()
@@ -116,17 +118,15 @@ func TestTheRemovalOfASilentHostIsNoAnswerToASeal(t *testing.T) {
 	s.start("c0", "h0")
 	s.awaitHealth(1)
 	s.joinAs("h7", "h7")
-	s.run("register", "job", "--tenant", "ads")
+	s.run("register", "job", "--tenant", "ads", "--entrances", "h0")
 	s.kill("h7")
 	s.run("settings", "--expire-hosts", "3s", "--remove-hosts", "3s")
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
-	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "was removed from the cluster") {
-		t.Error(out)
-	}
+	s.expectNoWord("job")
 }
 
-// The former machine sleeps through its replacement, and then hears no coordinator. A seal would ask only its namesake.
-func TestAReplacedHostThatHearsNoCoordinatorTakesNoConnection(t *testing.T) {
+// The former machine sleeps through its replacement, and then hears no coordinator.
+func TestAReplacedHostThatHearsNoCoordinatorMakesNoCoflowComplete(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
@@ -134,12 +134,16 @@ func TestAReplacedHostThatHearsNoCoordinatorTakesNoConnection(t *testing.T) {
 	s.run("doctor", "--wait", "20s")
 	s.signal(syscall.SIGSTOP, "h0")
 	s.joinAs("h7", "h0", "--host", "h0")
-	ticket := s.register(s.connect("ads"), "job").Ticket
+	ticket := s.register(s.connect("ads"), "job", "h0").Ticket
 	s.kill("c0")
 	s.signal(syscall.SIGCONT, "h0")
-	if answer := s.askForTunnel(ticket); strings.Contains(answer, `"listening"`) {
+	if answer := s.askForTunnel(ticket); !strings.Contains(answer, `"listening"`) { // It cannot know that it has left.
 		t.Errorf("the former h0 answers %s", answer)
 	}
+	s.signal(syscall.SIGSTOP, "h0")
+	s.start("c0")
+	s.run("seal", "job", "--tenant", "ads", "--tunnels")
+	s.expectNoWord("job")
 }
 
 func TestAReplacementIsNoAnswerToASealThatWaits(t *testing.T) {
@@ -147,11 +151,9 @@ func TestAReplacementIsNoAnswerToASealThatWaits(t *testing.T) {
 	s := newSite(t, 1, 2)
 	s.start("c0", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
-	s.run("register", "job", "--tenant", "ads")
+	s.run("register", "job", "--tenant", "ads", "--entrances", "h0")
 	s.kill("h0")
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	s.joinAs("h7", "h0", "--host", "h0")
-	if out, _ := s.try("wait", "job", "--tenant", "ads", "--timeout", "60s"); !strings.Contains(out, "was removed from the cluster") {
-		t.Error(out)
-	}
+	s.expectNoWord("job")
 }

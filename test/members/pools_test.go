@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 )
 
 // parkConnection starts the cluster, and leaves a pool on h0 with connection 1 parked. It was opened for the coflow "job".
@@ -28,7 +29,7 @@ func (s *site) parkConnection() (_ *tunnel.Pool, _ net.Conn, ticket string) {
 	pool, err := tunnel.OpenPool(s.Context(), s.address("h0", tunnelAPIPort))
 	s.must(err)
 	context.AfterFunc(s.within(3*time.Minute), pool.Close)
-	ticket = s.register(s.connect("ads"), "job").Ticket
+	ticket = s.register(s.connect("ads"), "job", "h0").Ticket
 	s.must(pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 1, Ticket: ticket, Host: "h1", Port: 7337}))
 	port, err := pool.Next()
 	if err != nil || port.Kind != tunnel.Listening {
@@ -67,11 +68,11 @@ func (s *site) replaceAuthority() {
 }
 
 // moveAfterRotation moves a parked connection to a coflow whose ticket is of a retired authority, and writes to it.
-func moveAfterRotation(t *testing.T, name string) {
+func moveAfterRotation(t *testing.T, name, reason string) {
 	s := newSite(t, 1, 2)
 	pool, conn, ticket := s.parkConnection()
 	if name != "job" {
-		ticket = s.register(s.connect("ads"), name).Ticket
+		ticket = s.register(s.connect("ads"), name, "h0").Ticket
 	}
 	s.closeClients()
 	s.replaceAuthority()
@@ -81,7 +82,7 @@ func moveAfterRotation(t *testing.T, name string) {
 		t.Fatalf("the pool says %+v, %v", event, err)
 	}
 	s.run("seal", name, "--tenant", "ads", "--tunnels", "--config", s.config("c0"))
-	if out, _ := s.try("wait", name, "--tenant", "ads", "--timeout", "30s", "--config", s.config("c0")); !strings.Contains(out, "refused to move") {
+	if out, _ := s.try("wait", name, "--tenant", "ads", "--timeout", "30s", "--config", s.config("c0")); !strings.Contains(out, reason) {
 		t.Error(out)
 	}
 }
@@ -89,10 +90,10 @@ func moveAfterRotation(t *testing.T, name string) {
 // D128
 func TestAMoveWithARetiredTicketFailsItsCoflow(t *testing.T) {
 	t.Parallel()
-	moveAfterRotation(t, "job")
+	moveAfterRotation(t, "job", verdict.Break+" (the agent refused to move")
 }
 
-func TestAMoveWithARetiredTicketCastsDoubtOnACoflowThatIsNewToItsHost(t *testing.T) {
+func TestAMoveWithARetiredTicketCompletesNoCoflowThatIsNewToItsHost(t *testing.T) {
 	t.Parallel()
-	moveAfterRotation(t, "another")
+	moveAfterRotation(t, "another", verdict.NoWord)
 }

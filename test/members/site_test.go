@@ -149,9 +149,9 @@ func (s *site) within(d time.Duration) context.Context {
 	return ctx
 }
 
-func (s *site) register(c *client.Client, name string) client.Coflow {
+func (s *site) register(c *client.Client, name string, entrances ...string) client.Coflow {
 	s.Helper()
-	cf, err := c.Register(s.within(20*time.Second), client.Registration{Name: name})
+	cf, err := c.Register(s.within(20*time.Second), client.Registration{Name: name, Entrances: entrances})
 	s.must(err)
 	return cf
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -130,30 +131,24 @@ func (s *site) askForTunnel(ticket string) string {
 	return line
 }
 
-// The job has named no entrance, and its seal names only flows.
-func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) { restoreAfterALoss(t, nil, nil) }
+// The job's seal names only flows.
+func TestARestoreHidesNoLostUploadFromASealOfFlows(t *testing.T) { restoreAfterALoss(t, nil) }
 
 // D121.
 func TestNorDoesOneAfterWhichTheAgentsRestart(t *testing.T) {
-	restoreAfterALoss(t, nil, []string{"h0", "h1"})
+	restoreAfterALoss(t, []string{"h0", "h1"})
 }
 
 // D121.
-func TestNorDoesOneAfterWhichTheAgentsStayAway(t *testing.T) {
-	restoreAfterALoss(t, nil, []string{}, "h0", "h1")
-}
+func TestNorDoesOneAfterWhichTheAgentsStayAway(t *testing.T) { restoreAfterALoss(t, nil, "h0", "h1") }
 
-func TestACoflowWithAnEntranceIsUnverifiedAfterARestoreAndRestarts(t *testing.T) {
-	restoreAfterALoss(t, []string{"h0"}, []string{"h0", "h1"})
-}
-
-func restoreAfterALoss(t *testing.T, entrances, restarted []string, away ...string) {
+func restoreAfterALoss(t *testing.T, restarted []string, away ...string) {
 	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.allowTunnels()
 	s.start("c0", "h0", "h1")
 	s.run("doctor", "--wait", "20s")
-	cf, err := s.connect("ads").Register(s.Context(), client.Registration{Name: "job", Entrances: entrances})
+	cf, err := s.connect("ads").Register(s.Context(), client.Registration{Name: "job", Entrances: []string{"h0"}})
 	s.must(err)
 	ticket, backup := cf.Ticket, filepath.Join(s.dir, "backup")
 	s.run("backup", backup)
@@ -184,11 +179,7 @@ func restoreAfterALoss(t *testing.T, entrances, restarted []string, away ...stri
 	if away == nil {
 		s.run("doctor", "--wait", "20s")
 	}
-	want := "failed"
-	if restarted != nil { // Nobody knows of the loss any more.
-		want = "unverified"
-	}
-	if out := outcome(); !strings.Contains(out, want) {
+	if out := outcome(); !strings.Contains(out, "unverified") || !strings.Contains(out, verdict.NoWord) { // The log has lost the break.
 		t.Errorf("after the restore: %s", out)
 	}
 }
