@@ -162,6 +162,9 @@ func (s *site) begin(cf client.Coflow) (finish func()) {
 		s.check(errors.Join(err, <-sent, r.Close()))
 		ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.FirstFlows(1))
 		s.check(err)
+		for ended.Service == client.Withheld { // A new leader has yet to hear its hosts.
+			ended = must(s.job.Get(s.ctx, cf.ID))
+		}
 		if text := string(got) + string(rest); text != first+second || ended.Service != int64(len(text)) {
 			s.Errorf("the reader got %q, and the count is %d", text, ended.Service)
 		}

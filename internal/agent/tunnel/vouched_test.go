@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"fmt"
 	"io"
 	"testing"
 
@@ -20,16 +21,24 @@ func TestASealThatEndsItsCoflowLosesNoByteAndCutsNoConnection(t *testing.T) {
 	if ended.State != client.Complete {
 		t.Fatalf("the seal has left its coflow %v", ended.State)
 	}
-	b.await("the count and usage have every byte", func() bool {
-		var used int64
-		for _, row := range must(b.job.Insight().GetUsage(b.ctx, new(apiv1.GetUsageRequest))).Rows {
-			used += row.Bytes
-		}
-		cf := must(b.job.Get(b.ctx, b.coflow.ID))
-		return cf.Service == size+greetings && used == size+greetings && !cf.ServiceIsLowerBound // Every host has then heard of the end.
-	})
+	awaitBytes := func(want int64, exact bool) {
+		b.await(fmt.Sprint("the count and usage have ", want, " bytes"), func() bool {
+			var used int64
+			for _, row := range must(b.job.Insight().GetUsage(b.ctx, new(apiv1.GetUsageRequest))).Rows {
+				used += row.Bytes
+			}
+			cf := must(b.job.Get(b.ctx, b.coflow.ID))
+			return cf.Service == want && used == want && cf.ServiceIsLowerBound != exact
+		})
+	}
+	awaitBytes(size+greetings, false)
+	later := b.sealWithWord(b.register())
+	b.await("every host has had a later lease", func() bool { return !must(b.job.Get(b.ctx, later.ID)).ServiceIsLowerBound })
 	passByte(near, far)
 	passByte(far, near)
 	b.check(near.CloseWrite())
 	must(io.ReadAll(far))
+	b.check(far.Close())
+	must(io.ReadAll(near))
+	awaitBytes(size+greetings+2, true)
 }
