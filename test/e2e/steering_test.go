@@ -190,7 +190,7 @@ func TestJoinTokensAdmitOnlyWhomTheyShould(t *testing.T) {
 		{"a tenant's token", s.Layout.TenantToken("ann"), "sly", "no join token", 0},
 	} {
 		home := filepath.Join(dir, fmt.Sprint(i))
-		o := run(t, s.as(c.token, fmt.Sprintf("join --dir %s --name %s --address 127.0.0.1:%d --capacity 1Gbps", home, c.name, i+1)))
+		o := run(t, s.as(c.token, fmt.Sprintf("join --dir %s --name %s --address %s:1 --capacity 1Gbps", home, c.name, s.SpareAddress(i+1))))
 		node, err := config.LoadAgent(config.Overrides{File: filepath.Join(home, config.FileName)})
 		if c.refusal == "" && (err != nil || node.Self.Number != c.number) || c.refusal != "" && (err == nil || !strings.Contains(o.err, c.refusal)) {
 			t.Errorf("%s: %+v, and then %v", c.who, o, err)
