@@ -4,6 +4,7 @@ package members
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -144,6 +145,52 @@ func TestAReplacedHostThatHearsNoCoordinatorMakesNoCoflowComplete(t *testing.T) 
 	s.start("c0")
 	s.run("seal", "job", "--tenant", "ads", "--tunnels")
 	s.expectNoWord("job")
+}
+
+func TestAReplacedHostThatHearsNoCoordinatorGetsNoConnectionThrough(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.allowTunnelsOn("h0")
+	s.allowTunnelsOn("h1")
+	s.start("c0", "h0", "h1")
+	s.run("doctor", "--wait", "20s")
+	server, err := net.Listen("tcp", s.address("h1", 7337))
+	s.must(err)
+	defer server.Close()
+	s.signal(syscall.SIGSTOP, "h0")
+	s.joinAs("h7", "h0", "--host", "h0")
+	ticket := s.register(s.connect("ads"), "job", "h0").Ticket
+	if !eventually(20*time.Second, func() bool {
+		saved, _ := os.ReadFile(filepath.Join(s.disk("h1"), "agent.json"))
+		return strings.Contains(string(saved), s.address("h7", peersPort))
+	}) {
+		t.Fatal("h1 has not heard of the replacement")
+	}
+	s.kill("c0")
+	s.signal(syscall.SIGCONT, "h0")
+	port, err := tunnel.Open(s.within(2*time.Minute), s.address("h0", tunnelAPIPort), tunnel.Request{Ticket: ticket, Host: "h1", Port: 7337})
+	if err != nil { // It has had the news after all, from its socket's buffer or from a peer.
+		if !strings.Contains(err.Error(), "have it join again") {
+			t.Error(err)
+		}
+		return
+	}
+	defer port.Close()
+	if conn, err := net.Dial("tcp", port.Address); err == nil {
+		defer conn.Close()
+		s.must(conn.SetDeadline(time.Now().Add(2 * time.Minute)))
+		_, err = conn.Write([]byte("lost"))
+		if err == nil {
+			_, err = conn.Read(make([]byte, 1))
+		}
+		if !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("a connection through the former h0 gets %v", err)
+		}
+	}
+	s.must(server.(*net.TCPListener).SetDeadline(time.Now().Add(time.Second)))
+	if _, err := server.Accept(); err == nil {
+		t.Error("it has reached the server")
+	}
 }
 
 func TestAReplacementIsNoAnswerToASealThatWaits(t *testing.T) {

@@ -116,7 +116,7 @@ func (d *View) CheckAccess(t coflow.Ticket) error {
 	case t.Token != 0 && (slices.Contains(d.RevokedTokens, t.Token) || slices.Contains(d.RevokedTokens, trust.ShortFingerprint(t.Token))):
 		return fmt.Errorf("%w: the token that asked for it has been revoked; get another standing ticket", wire.Denied)
 	case d.ListsStandIns && t.Token != 0 && t.Epoch < d.Version.Epoch && !slices.Contains(d.StandIns, t.Token):
-		return fmt.Errorf("%w: a restore may have revoked the token or the rule that it was given for; get another standing ticket", wire.Denied)
+		return fmt.Errorf("%w: it has been revoked by a restore; get another standing ticket", wire.Denied)
 	}
 	return nil
 }
