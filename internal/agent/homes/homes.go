@@ -139,7 +139,7 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	ticket, err := s.trust.SignProvisional(key.(trust.QuotaKey), claims)
 	c := &Coflow{ID: claims.Coflow, Name: r.Name, Ticket: ticket, Caller: r.Caller, owner: a.owner, core: admitted, account: a, tenant: a.name}
 	r.ProvisionalTicket, r.Generation = ticket, 0
-	c.owed = &apiv1.HandOverRequest{Registration: r, TokenHash: a.owner.Token[:]}
+	c.owed = &apiv1.HandOverRequest{Registration: r}
 	s.unsettled[c.ID] = c
 	if err != nil {
 		s.settle(c, nil)

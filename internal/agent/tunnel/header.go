@@ -29,7 +29,7 @@ type header struct {
 	port   uint16
 	after  coflow.FlowID
 	ticket string
-	// insists adds insistWord to a dial that a draining exit has refused. One of protocol 12 just refuses it again.
+	// insists adds insistWord to a dial that a draining exit has refused.
 	insists bool
 }
 

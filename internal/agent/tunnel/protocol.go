@@ -39,7 +39,7 @@ type Request struct {
 	// Linger has the events go on after the port is shut, until its last connection has ended. Without it they stop after a second.
 	Linger bool `json:"linger,omitempty"`
 	// DespiteDrain is for an engine whose tasks cannot choose another host: a refusal would fail its job. It is off because
-	// such tunnels prolong a drain. It travels as DespiteDrainQuery, which an older agent ignores.
+	// such tunnels prolong a drain. It travels as DespiteDrainQuery.
 	// See journal/bugs/clients/a-drain-failed-shuffles-through-tunnels.md.
 	DespiteDrain bool `json:"-"`
 }

@@ -284,8 +284,7 @@ func (f *forwarder) keepOpen(ctx, wanted context.Context, t *tunnel.Tunnel, note
 	}
 }
 
-// keepAddress has the tunnel come back at the same address. An agent of protocol 12 gives only that of its API, and takes no
-// request that names one.
+// keepAddress has the tunnel come back at the same address. A port that is asked for is at the API's address by default.
 func (f *forwarder) keepAddress(t *tunnel.Tunnel) {
 	at, _ := netip.ParseAddrPort(t.Address)
 	f.request.Listen = at.Port()

@@ -554,8 +554,6 @@ type HandOverRequest struct {
 	Registration *RegisterRequest `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	// Of the same coflow, if an agent of protocol 12 has stored one. See also under_quota.
 	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
-	// The hash of the job's token. Only a leader of release 0.3.0 reads it.
-	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// In place of all the above.
 	Spent *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	// In place of a registration, a quota that the calling host still has. The seal, or else the cancel, is made for its tenant.
@@ -608,13 +606,6 @@ func (x *HandOverRequest) GetRegistration() *RegisterRequest {
 func (x *HandOverRequest) GetSeal() *SealRequest {
 	if x != nil {
 		return x.Seal
-	}
-	return nil
-}
-
-func (x *HandOverRequest) GetTokenHash() []byte {
-	if x != nil {
-		return x.TokenHash
 	}
 	return nil
 }
@@ -2201,17 +2192,15 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	" \x01(\x04R\x06caller\x12\x1b\n" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\tR\x03job\x12:\n" +
-	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xda\x02\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xc1\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
-	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x12\x1d\n" +
-	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\x121\n" +
+	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x121\n" +
 	"\x05spent\x18\x04 \x01(\v2\x1b.shufflefair.v1.SpentQuotasR\x05spent\x12\x1f\n" +
 	"\vunder_quota\x18\x05 \x01(\x04R\n" +
 	"underQuota\x125\n" +
 	"\x06cancel\x18\x06 \x01(\v2\x1d.shufflefair.v1.CancelRequestR\x06cancel\x12'\n" +
-	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\"*\n" +
+	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedTokenJ\x04\b\x03\x10\x04\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\"'\n" +

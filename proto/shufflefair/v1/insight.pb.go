@@ -1673,7 +1673,7 @@ type GetUsageResponse struct {
 	Rows []*UsageRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The next page's first_day, or empty if this is the last.
 	NextDay string `protobuf:"bytes,2,opt,name=next_day,json=nextDay,proto3" json:"next_day,omitempty"`
-	// Rows from before `upgrade finish` are left out, since a removed tenant may have had the same name. Administrators get them.
+	// Rows that protocol 12 wrote are left out, since a removed tenant may have had the same name. Administrators get them.
 	Withheld bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Why some rows' bytes are -1, or else empty. They take in a count that is withheld: see Coflow.service_in_doubt.
 	InDoubt       string `protobuf:"bytes,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
