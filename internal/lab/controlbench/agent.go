@@ -41,6 +41,8 @@ type hostCoflow struct {
 	demoted coflow.Time  // when it leaves the first queue, or Never
 	told    coflow.Bytes // through both ports, as of its last row
 	ended   bool
+
+	tallyChanged bool // A connection from this host has begun or ended since its last report.
 }
 
 // A schedule is what an agent must know of a coflow between reports. An agent keeps its schedules in one slice, so that
@@ -51,6 +53,7 @@ type schedule struct {
 	changes    coflow.Time // when its next event is, or Never
 	reportsAt  coflow.Time // when the next event is that calls for a report, on a host that has other coflows
 	drains     coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
+	turns      coflow.Time // when its egress port next gets its first flow or loses its last, or Never
 	started    bool
 	open       [2]bool // by side
 	flows      uint32  // that are open
@@ -59,7 +62,6 @@ type schedule struct {
 func (c *schedule) refresh() {
 	u := c.hostCoflow
 	c.changes = coflow.Never
-	c.drains = coflow.Never
 	c.open = [2]bool{u.ports[0].open > 0, u.ports[1].open > 0}
 	c.flows = u.ports[0].open + u.ports[1].open
 	if len(u.script) > 0 {
@@ -69,19 +71,29 @@ func (c *schedule) refresh() {
 	if i := slices.IndexFunc(u.script, func(e event) bool { return e.at-u.since >= host.Heartbeat || e.at >= u.demoted }); i >= 0 {
 		c.reportsAt = u.script[i].at
 	}
-	open := u.ports[coflow.Ingress].open
+	_, c.drains = u.nextBusySpan(coflow.Ingress)
+	fills, drains := u.nextBusySpan(coflow.Egress)
+	c.turns = min(fills, drains)
+}
+
+// nextBusySpan returns when a port next gets its first flow, and when it next has none left. Either may be Never.
+func (u *hostCoflow) nextBusySpan(side coflow.Side) (fills, drains coflow.Time) {
+	fills, open := coflow.Never, u.ports[side].open
 	for i := range u.script {
-		if e := &u.script[i]; e.side == coflow.Ingress {
+		if e := &u.script[i]; e.side == side {
+			if open == 0 && e.opened > 0 {
+				fills = e.at
+			}
 			open += e.opened
 			if e.finishes {
 				open--
 				if open == 0 {
-					c.drains = e.at
-					return
+					return fills, e.at
 				}
 			}
 		}
 	}
+	return fills, coflow.Never
 }
 
 // A senderAck is a sender's acknowledgement that a full report has made it repeat, once that is due.
@@ -196,7 +208,9 @@ func (a *agent) scheduleReport(c *schedule) {
 	if c.reportsAt != coflow.Never {
 		a.reportBy(a.pace.Change(c.reportsAt))
 	}
-	if c.drains != coflow.Never {
+	if next := min(c.turns, c.drains); a.worker.InPlace && next != coflow.Never { // The leader is told of open connections unasked.
+		a.reportBy(a.pace.Urgent(next))
+	} else if c.drains != coflow.Never {
 		a.reportBy(a.pace.Drained(c.drains, c.drains-c.hostCoflow.since))
 	}
 }
@@ -211,9 +225,16 @@ func (a *agent) catchUp(now coflow.Time, c *schedule) {
 		p := &u.ports[e.side]
 		a.changes = append(a.changes, change{e.at, now})
 		p.open += e.opened
+		u.tallyChanged = u.tallyChanged || e.side == coflow.Egress && (e.finishes || e.opened > 0 && e.opened == p.open)
 		if e.finishes {
 			p.open = p.open - 1
 			p.finished = p.finished + 1
+		}
+		if e.finishes && a.worker.InPlace {
+			if !a.report.Crowded { // Otherwise the receiver's sum stands in for it.
+				a.report.Marks = append(a.report.Marks, wire.Watermark{Coflow: c.id, Flow: e.flow, Bytes: e.size, Sink: wire.HostSink(e.receiver), Final: true})
+			}
+		} else if e.finishes {
 			ack := wire.Acked{Coflow: c.id, Flow: e.flow, Receiver: e.receiver, Bytes: e.size}
 			u.acks = append(u.acks, ack)
 			if !a.report.Full {
@@ -285,7 +306,12 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 				u.told = bytes
 			}
 		}
-		if in := &c.hostCoflow.ports[coflow.Ingress]; r.Crowded && c.open[coflow.Ingress] && (r.Full || counts || changed) {
+		if u := c.hostCoflow; a.worker.InPlace && (u.tallyChanged || r.Full && u.ports[coflow.Egress].open+u.ports[coflow.Egress].finished > 0) {
+			r.Tallies = append(r.Tallies, wire.CoflowTally{Coflow: c.id, Open: c.open[coflow.Egress]})
+			u.tallyChanged = false
+		}
+		in := &c.hostCoflow.ports[coflow.Ingress]
+		if summed := c.open[coflow.Ingress] || a.worker.InPlace && in.finished > 0 && (r.Full || changed); r.Crowded && summed && (r.Full || counts || changed) {
 			r.Marks = append(r.Marks, wire.Watermark{Coflow: c.id, Bytes: in.sum(now), Sink: wire.HostSink(r.Host), Sum: true})
 		}
 		for side, open := range c.open {
@@ -323,6 +349,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 	r.Coflows = r.Coflows[:0]
 	r.Acks = r.Acks[:0]
 	r.Marks = r.Marks[:0]
+	r.Tallies = r.Tallies[:0]
 	r.Shares = r.Shares[:0]
 }
 

@@ -46,6 +46,7 @@ type Options struct {
 	Churn          float64       // the part of peak's arrivals, which grow with the hosts, that is played
 	Wide           int           // further long-lived coflows of 1,500 flows among 78 hosts, and 1 in 100 more on 1,500 ports
 	RegisterRate   int           // more registrations a second, of coflows that open no flow
+	InPlace        bool          // The flows are connections, which their senders claim and their jobs vouch for. Otherwise they are streams.
 	Direct         bool          // registers every coflow at the leader, and none through a home
 	ReportEvery    time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's pace
 	Failover       bool          // kills the leader just after the window

@@ -19,9 +19,16 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestEveryCoflowCompletesThroughAFailover(t *testing.T) {
+func TestEveryCoflowCompletesThroughAFailover(t *testing.T) { completeThroughAFailover(t, false) }
+
+func TestEveryCoflowOfConnectionsCompletesThroughAFailover(t *testing.T) {
+	testenv.Long(t)
+	completeThroughAFailover(t, true)
+}
+
+func completeThroughAFailover(t *testing.T, inPlace bool) {
 	r, err := Run(t.Context(), Options{
-		Agents: 20, Coflows: 30, Churn: 1, Wide: 1, RegisterRate: 10, Failover: true, Duration: 2 * time.Second, Seed: 1,
+		InPlace: inPlace, Agents: 20, Coflows: 30, Churn: 1, Wide: 1, RegisterRate: 10, Failover: true, Duration: 2 * time.Second, Seed: 1,
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)

@@ -89,7 +89,7 @@ func (c *worker) registerDurably(ctx context.Context, tenant int, r client.Regis
 		h := own[rand.N(len(own))]
 		width := len(slices.Compact(slices.Sorted(slices.Values(r.Hosts))))
 		h.mu.Lock()
-		admitted := h.account.Admit(clock.Now(), home.Registration{Width: width})
+		admitted := h.account.Admit(clock.Now(), home.Registration{Width: width, IsEntrance: c.InPlace})
 		h.mu.Unlock()
 		if admitted != nil {
 			id, err := h.redeem(ctx, admitted, r)
@@ -106,7 +106,7 @@ func (h *jobHome) redeem(ctx context.Context, admitted *home.Coflow, r client.Re
 	ticket, err := h.node.SignProvisional(key.(trust.QuotaKey), claims)
 	if err == nil {
 		err = h.clients[h.tenant].Call(ctx, apiv1.CoflowServiceRegisterProcedure, &apiv1.RegisterRequest{
-			Name: r.Name, Hosts: r.Hosts, IdleTimeout: durationpb.New(r.IdleTimeout), Caller: rand.Uint64(), Provisional: true,
+			Name: r.Name, Hosts: r.Hosts, Entrances: r.Entrances, IdleTimeout: durationpb.New(r.IdleTimeout), Caller: rand.Uint64(), Provisional: true,
 			ProvisionalTicket: ticket, KeyProof: key.(trust.QuotaKey).Proof,
 		}, answer)
 	}

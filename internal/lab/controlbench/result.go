@@ -70,6 +70,7 @@ type Result struct {
 	ExpiredWhileLate int64   `json:"leases_expired_while_late"` // those whose synthetic agent was itself half a second late
 	LeaseMarginMS    float64 `json:"lease_margin_ms"`           // the least that a lease had left when the next came
 	FailoverMS       float64 `json:"failover_ms,omitempty"`     // from the kill until every agent had a new leader's lease
+	Withheld         int64   `json:"counts_withheld"`           // look-ups whose answers had no count, and so escape the check of service_rollback
 	Unfinished       int64   `json:"unfinished"`
 	FirstFailure     string  `json:"first_failure,omitempty"`
 
@@ -98,6 +99,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		sum.Lag.Merge(&c.Lag)
 		sum.LagAtStart.Merge(&c.LagAtStart)
 		sum.Unsaved.Merge(&c.Unsaved)
+		sum.Withheld += c.Withheld
 		sum.Register.Merge(&c.Register)
 		sum.Complete.Merge(&c.Complete)
 		sum.Calls = sum.Calls + c.Calls
@@ -127,7 +129,7 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 	if w.Bystander != nil {
 		r.Bystander = w.Bystander.Summary()
 	}
-	r.ExpiredWhileLate = sum.ExpiredWhileLate
+	r.ExpiredWhileLate, r.Withheld = sum.ExpiredWhileLate, sum.Withheld
 	r.StartLagMS = sum.LagAtStart.Summary().P99
 	for second := range workers[0].RegisterBySecond {
 		var all report.Histogram
@@ -223,6 +225,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	if r.FailoverMS != 0 {
 		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))
+	}
+	if r.Withheld > 0 {
+		fmt.Fprintf(t, "withheld\t%d answers had no count\n", r.Withheld)
 	}
 	if b := r.Rollback; b.Checked > 0 {
 		fmt.Fprintf(t, "rollback\t%d of %d counts broke service_rollback; the worst lacked %s of sending\n", b.Broken, b.Checked, report.Duration(b.WorstMS))

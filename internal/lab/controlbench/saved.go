@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -64,7 +65,9 @@ func (c *worker) watchCounts(ctx context.Context, origin coflow.Time) {
 	time.Sleep(origin - clock.Now())
 	for i := 0; len(c.samples) > 0 && clock.Now() < origin+c.length(); i++ {
 		s := &c.samples[i%len(c.samples)]
-		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil && found.Service >= 0 { // A count may be withheld after a failover.
+		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil && found.Service == client.Withheld {
+			c.note(func(r *workerResult) { r.Withheld++ })
+		} else if err == nil {
 			now, count := clock.Now(), coflow.Bytes(found.Service)
 			seen := lookUp{now - origin, s.age(now, count), count > s.delivered(now)}
 			c.note(func(r *workerResult) {

@@ -21,6 +21,7 @@ type shuffle struct {
 	*workload.Coflow
 	ends      []time.Duration // of each flow, from the coflow's start
 	life      time.Duration   // the last of those
+	firstFlow coflow.FlowID   // The others' IDs follow it.
 	longLived bool            // The coflow is registered before the measurement, and outlasts it.
 }
 
@@ -151,7 +152,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 				p.from = opens
 				ports = ports + 1
 			}
-			p.flows = append(p.flows, flow{coflow.FlowID(i), first + f.Dst, f.Bytes, opens, ends})
+			p.flows = append(p.flows, flow{s.firstFlow + coflow.FlowID(i), first + f.Dst, f.Bytes, opens, ends})
 			p.total = p.total + f.Bytes
 			p.largest = max(p.largest, f.Bytes)
 			p.until = max(p.until, ends)
@@ -163,7 +164,7 @@ func (s *shuffle) script(first coflow.Host, start, horizon coflow.Time, rules *p
 			u.script[p.wave].opened++
 			if ends < horizon {
 				u.script = append(u.script, event{
-					at: ends + 1, side: coflow.Side(side), finishes: true, flow: coflow.FlowID(i), receiver: first + f.Dst, size: f.Bytes,
+					at: ends + 1, side: coflow.Side(side), finishes: true, flow: s.firstFlow + coflow.FlowID(i), receiver: first + f.Dst, size: f.Bytes,
 				})
 			}
 		}

@@ -69,6 +69,7 @@ type workerResult struct {
 	LastNewTerm         time.Duration // from the opening of the window until the last agent got its first lease from a new leader
 	Failure             string        // the first
 	LookUps             []lookUp
+	Withheld            int64 // further look-ups, whose answers had no count
 }
 
 // A worker is a process with some agents and the jobs that run among them. Its coflows use only its own hosts. That
@@ -176,7 +177,7 @@ func (c *worker) prepare(ctx context.Context) (err error) {
 	for _, s := range c.traffic.longLived {
 		starts.Go(func() error {
 			id, _, err := c.start(ctx, s, clock.Now())
-			if err == nil { // The seal is durable before the measurement begins.
+			if err == nil && !c.InPlace { // The seal is durable before the measurement begins.
 				_, err = c.client(s.Tenant).Seal(ctx, id, client.FirstFlows(len(s.Flows)))
 			}
 			go c.client(s.Tenant).Wait(ctx, id) // A real job would wait too.
@@ -352,9 +353,16 @@ func (c *worker) runJob(ctx context.Context, s shuffle, at, end coflow.Time) err
 	}
 	job := c.client(s.Tenant)
 	seal := client.FirstFlows(len(s.Flows))
-	if done >= end || c.losesAFlow(s) {
+	switch outlasts := done >= end || c.losesAFlow(s); {
+	case outlasts && c.InPlace:
+		go job.Wait(ctx, id)
+		return nil
+	case outlasts:
 		go job.SealAndWait(ctx, id, seal)
 		return nil
+	case c.InPlace: // A connector seals on its receivers' word, which here takes no time to come.
+		time.Sleep(done - clock.Now())
+		seal = client.Seal{Tunnels: true, Received: true, AcceptBroken: true}
 	}
 	if _, err := job.SealAndWait(ctx, id, seal); err != nil {
 		return fmt.Errorf("waiting for coflow %d: %w", id, err)
@@ -371,6 +379,9 @@ func (c *worker) runJob(ctx context.Context, s shuffle, at, end coflow.Time) err
 func (c *worker) start(ctx context.Context, s shuffle, at coflow.Time) (id coflow.ID, started coflow.Time, err error) {
 	if id, err = c.register(ctx, s.Coflow, at); err != nil {
 		return 0, 0, err
+	}
+	if c.InPlace {
+		s.firstFlow = coflow.FirstTunnelFlow
 	}
 	started = clock.Now()
 	onHosts := s.script(c.First, started, started+c.length()+time.Minute, c.rules)
@@ -389,6 +400,9 @@ func (c *worker) register(ctx context.Context, model *workload.Coflow, due coflo
 	senders, receivers := model.FirstWave()
 	for _, h := range append(senders, receivers...) {
 		r.Hosts = append(r.Hosts, cluster.HostName(int(c.First+h)))
+	}
+	if c.InPlace {
+		r.Entrances = r.Hosts[:1]
 	}
 	id, atHome, err := c.registerDurably(ctx, model.Tenant, r)
 	if err != nil {

@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shufflefair/shufflefair/internal/lab/controlbench"
+	"github.com/shufflefair/shufflefair/internal/lab/load"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/textfile"
 )
@@ -70,6 +72,13 @@ func controlLoadFlags(cmd *cobra.Command, o *controlbench.Options) {
 	f := cmd.Flags()
 	f.IntVar(&o.Coflows, "coflows", 3000, "coflows that are active on average")
 	f.Float64Var(&o.Churn, "churn", 1, "play this part of peak's arrivals, which are 1,300 a second for every 2,000 agents")
+	f.Func("transports", "the `transport` that the agents pretend to carry: streams (the default), or in-place, as connectors use", func(name string) error {
+		o.InPlace = name == string(load.InPlace)
+		if !o.InPlace && name != string(load.Streams) {
+			return errors.New("choose streams or in-place")
+		}
+		return nil
+	})
 	f.IntVar(&o.Wide, "wide", 0, "add long-lived coflows of 1,500 flows among 78 hosts, and for every 100 one on 1,500 ports")
 	f.IntVar(&o.RegisterRate, "register-rate", 0, "add this many registrations a second")
 	// This measures what the leader's own tickets cost, and speeds up nothing. It is off because most clients register through their
