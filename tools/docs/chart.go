@@ -1,11 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"slices"
 	"strings"
-
-	"github.com/shufflefair/shufflefair/tools/internal/results"
 )
 
 const chartStyle = `:root { --paper: #fff; --ink: #1c2330; --faint: #636d7e; --ours: #1f77e0; --peer: #b4bcc9 }
@@ -18,78 +17,48 @@ text { font: 13px system-ui, -apple-system, "Segoe UI", Helvetica, Arial, sans-s
 const (
 	chartWidth  = 840
 	margin      = 18
-	labelWidth  = 110
+	labelWidth  = 132
 	columnWidth = (chartWidth - 2*margin - labelWidth) / 3
 	longestBar  = columnWidth - 88 // The rest of a column is for the figure after the bar.
 	barPitch    = 23
 )
 
-// chart draws the README's picture: a column for each workload, and a row of panels for each of two figures. Where a
-// peer has two forms, each bar shows the better one.
+// chart draws the README's picture: a column for each workload, and a row of panels for each headline.
 func chart(t *table) string {
-	workloads := []struct{ name, title, subtitle string }{
-		{"peak-400", "Peak load", "400 hosts at 70% load"},
-		{"crowded", "Busy ports, mixed sizes", "32 hosts at 90% load"},
-		{"habits", "Busy ports, similar sizes", "32 hosts at 80% load"},
-	}
-	peers := []struct {
-		label    string
-		variants []string
-	}{
-		{"shufflefair", []string{"default"}}, {"Aalo", []string{"aalo-strict", "aalo"}}, {"NC-DRF", []string{"ncdrf"}}, {"fair sharing", []string{"fair"}},
-	}
 	var svg strings.Builder
 	text := func(x, y int, class, words string) {
 		fmt.Fprintf(&svg, `<text x="%d" y="%d" class="%s">%s</text>`+"\n", x, y, class, words)
 	}
-	for column, w := range workloads {
-		text(margin+labelWidth+column*columnWidth, 30, "title", w.title)
-		text(margin+labelWidth+column*columnWidth, 47, "faint", w.subtitle)
+	for column, c := range contests {
+		text(margin+labelWidth+column*columnWidth, 30, "title", c.title)
+		text(margin+labelWidth+column*columnWidth, 47, "faint", c.subtitle)
 	}
 	top := 76
-	for _, panel := range []struct{ figure, title, unit string }{
-		{"small_p99", "p99 slowdown of shuffles up to 1 GB", "×"},
-		{"cct_ms", "Mean completion time of all shuffles", " ms"},
-	} {
-		text(margin, top, "title", panel.title)
-		for column, w := range workloads {
-			values := make([]float64, len(peers))
-			longest := 0.0
-			for i, peer := range peers {
-				values[i] = t.best(w.name, peer.variants, panel.figure)
-				longest = max(longest, values[i])
-			}
+	for _, h := range headlines {
+		text(margin, top, "title", h.title)
+		for column, c := range contests {
+			values := t.medians(c, h)
+			longest := slices.MaxFunc(values, cmp.Compare) // That puts a figure which is missing last.
 			for i, x := range values {
 				left, y := margin+labelWidth+column*columnWidth, top+10+i*barPitch
 				bar, label := "peer", ""
-				if i == 0 {
-					bar = "ours"
-					label = "strong"
+				if rivals[i].ours {
+					bar, label = "ours", "strong"
 				}
 				if column == 0 {
-					text(margin, y+13, label, peers[i].label)
+					text(margin, y+13, label, strings.ReplaceAll(rivals[i].label, "`", ""))
 				}
-				length := max(2, int(x/longest*longestBar))
+				length := 0
+				if x > 0 {
+					length = max(2, int(x/longest*longestBar))
+				}
 				fmt.Fprintf(&svg, `<rect x="%d" y="%d" width="%d" height="17" rx="2" class="%s"/>`+"\n", left, y, length, bar)
-				text(left+length+6, y+13, label, number(x)+panel.unit)
+				text(left+length+6, y+13, label, h.format(x))
 			}
 		}
-		top += len(peers)*barPitch + 38
+		top += len(rivals)*barPitch + 38
 	}
-	text(margin, top-6, "faint", "Simulated at 25 Gbps. Shorter is better. Each competitor is shown in its strongest form, and each panel has its own scale.")
+	text(margin, top-6, "faint", "16 hosts of 1 Gbps, emulated on one machine. Medians of three runs. Shorter is better, and each panel has its own scale.")
 	return fmt.Sprintf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" width="%[1]d" height="%[2]d" role="img">`+"\n"+
 		`<style>%s</style>`+"\n"+`<rect width="100%%" height="100%%" rx="8" class="paper"/>`+"\n%s</svg>\n", chartWidth, top+12, chartStyle, &svg)
-}
-
-// best is the lowest figure that any of the variants reached with the first seed, simulated or in the ideal model.
-func (t *table) best(name string, variants []string, figure string) float64 {
-	best := math.Inf(1)
-	for _, variant := range variants {
-		for _, kind := range []string{results.Simulated, results.Ideal} {
-			for _, x := range t.find(kind, name, variant).first().figure(figure) {
-				best = min(best, x)
-			}
-		}
-	}
-	return best
 }

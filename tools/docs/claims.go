@@ -16,7 +16,8 @@ var tables = map[string]func(*table){
 	"peak-emulated":  peakEmulated,
 	"busy-simulated": busySimulated,
 	"long-paths":     longPaths,
-	"plain-tcp":      plainTCP,
+	"peers":          againstPeers,
+	"peer-targets":   peerTargets,
 	"racks":          racks,
 	"giants":         giants,
 	"attacks":        attacks,
@@ -33,46 +34,7 @@ var (
 		{"default", "shufflefair"}, {"aalo-strict", "Aalo, strict"}, {"aalo", "Aalo, weighted"}, {"ncdrf", "NC-DRF"}, {"fair", "fair sharing"},
 	}
 	busyKinds = []string{"crowded", "habits"}
-	// shapedRuns are the workloads that play against plain TCP, with the targets of connections in place.
-	shapedRuns = []shapedRun{
-		{name: "shaped-peak", short: "`peak`", label: "Peak load, 50 hosts", tail: atMost(3.5), makespan: atMost(1.02)},
-		{name: "shaped-crowded", short: "`crowded`", label: "Busy ports with mixed sizes, 32 hosts", mean: atMost(0.5)},
-		{name: "busy-crowded", short: "`crowded`, busy cores", label: "The same, with every core busy", mean: atMost(0.7)},
-		{name: "shaped-habits", short: "`habits`", label: "Busy ports with similar sizes, 32 hosts", mean: atMost(0.7)},
-	}
 )
-
-type shapedRun struct {
-	name, short, label   string
-	tail, mean, makespan target
-}
-
-// sides returns the runs of plain TCP, of streams, and of connections in place.
-func (w shapedRun) sides(t *table) (tcp, streams, inPlace runs) {
-	return t.find(results.Emulated, w.name, "tcp"), t.emulated(w.name), t.find(results.Emulated, w.name, "in-place")
-}
-
-// summary is the README's table. It gives the median of the runs, and performance.md gives each run.
-func summary(t *table) {
-	t.terse = true
-	t.header("workload", "figure", "plain TCP", "in place", "streams")
-	for _, w := range shapedRuns {
-		tcp, streams, inPlace := w.sides(t)
-		row := func(workload, label, figure string) {
-			plainTCP := tcp.figure(figure).median()
-			versus := func(ours runs) string {
-				x := ours.figure(figure).median()
-				if x > plainTCP {
-					return "**" + number(x) + ", worse**"
-				}
-				return number(x)
-			}
-			t.row(workload, label, number(plainTCP), versus(inPlace), versus(streams))
-		}
-		row(w.label, "small shuffles' p99 slowdown", "small_p99")
-		row("", "mean completion time, ms", "cct_ms")
-	}
-}
 
 func policies(t *table) {
 	t.header("workload", "policy", "small p99 slowdown", "mean CCT, ms", "longest stall, s")
@@ -136,25 +98,14 @@ func longPaths(t *table) {
 	t.claim("5 ms", t.simulated("alltoall-5ms").figure("slowdown"), atMost(1.1))
 }
 
-func plainTCP(t *table) {
-	againstTCP(t, shapedRuns...)
-	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
-	t.row("A lone flow beside unscheduled TCP: CCT over TCP's", "", beside, "", "")
-}
-
 func racks(t *table) {
-	againstTCP(t, shapedRun{name: "shaped-racks", short: "`racks`", mean: atMost(0.6)})
-}
-
-func againstTCP(t *table, workloads ...shapedRun) {
-	t.header("", "plain TCP", "streams", "in place", "target in place")
-	for _, w := range workloads {
-		tcp, streams, ours := w.sides(t)
-		t.claim(w.short+": small p99 slowdown", ours.figure("small_p99"), w.tail, tcp.figure("small_p99"), streams.figure("small_p99"))
-		t.claim(w.short+": mean CCT, ms", ours.figure("cct_ms"), noTarget, tcp.figure("cct_ms"), streams.figure("cct_ms"))
-		t.claim(w.short+": mean CCT over TCP's", ours.over(tcp, "cct_ms"), w.mean, "", streams.over(tcp, "cct_ms"))
-		t.claim(w.short+": makespan over TCP's", ours.over(tcp, "makespan_ms"), w.makespan, "", streams.over(tcp, "makespan_ms"))
-	}
+	t.header("", "untuned CUBIC", "streams", "in place", "target in place")
+	tcp, streams, ours := t.find(results.Emulated, "shaped-racks", "tcp"), t.emulated("shaped-racks"), t.find(results.Emulated, "shaped-racks", "in-place")
+	t.claim("Small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"), streams.figure("small_p99"))
+	t.claim("Mean CCT over CUBIC's", ours.over(tcp, "cct_ms"), atMost(0.6), "", streams.over(tcp, "cct_ms"))
+	t.claim("Makespan over CUBIC's", ours.over(tcp, "makespan_ms"), noTarget, "", streams.over(tcp, "makespan_ms"))
+	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
+	t.row("No racks, a lone flow beside unscheduled TCP: CCT over CUBIC's", "", beside, "", "")
 }
 
 func giants(t *table) {

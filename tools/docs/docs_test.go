@@ -45,6 +45,19 @@ func TestATableShowsMissesAndBrokenPromises(t *testing.T) {
 	}
 }
 
+func TestTheSummaryMarksAPeerThatWins(t *testing.T) {
+	table := new(table)
+	for variant, p99s := range map[string][]float64{"cubic": {100}, "marks": {50, 2, 3}, "in-place": {1, 5, 6}} {
+		for _, p99 := range p99s {
+			table.stored = append(table.stored, results.Run{Kind: results.Emulated, Name: "peers-peak", Variant: variant, Figures: map[string]float64{"small_p99": p99}})
+		}
+	}
+	summary(table)
+	if want := "| 100× | **3.00×** | 5.00× | not measured |"; !strings.HasSuffix(table.lines[2], want) {
+		t.Errorf("the row is %q, want it to end in %q", table.lines[2], want)
+	}
+}
+
 func TestRunsOfDifferentWorkloadsAreNotCompared(t *testing.T) {
 	of := func(digest string) runs { return runs{{Digest: digest, Figures: map[string]float64{"x": 2}}} }
 	if same, other := of("a").over(of("a"), "x"), of("a").over(of("b"), "x"); same.String() != "1.00" || other.String() != "not measured" {

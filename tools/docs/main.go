@@ -2,7 +2,7 @@
 //
 //	go run ./tools/docs
 //
-// It writes the pages in docs/reference from the code, and the chart docs/policies.svg from the stored runs in
+// It writes the pages in docs/reference from the code, and the chart docs/peers.svg from the stored runs in
 // docs/results. In README.md and docs/performance.md it replaces the text between each pair of comments
 // "<!-- generated: NAME -->" and "<!-- end -->". A test fails while any of those is out of date.
 package main
@@ -50,7 +50,7 @@ func generate(ctx context.Context, root string) (map[string]string, error) {
 	}
 	files := map[string]string{
 		"docs/reference/commands.md": notice + commandsPage(),
-		"docs/policies.svg":          chart(&table{stored: stored}),
+		"docs/peers.svg":             chart(&table{stored: stored}),
 	}
 	configuration, err := configurationPage()
 	if err != nil {

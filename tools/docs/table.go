@@ -258,7 +258,7 @@ func (t *table) caption() string {
 		audited = audited || r.Workload != ""
 	}
 	if audited && !slices.ContainsFunc(t.used, func(r results.Run) bool { return len(r.Broken) > 0 }) {
-		add(&sources, "No promise broke.")
+		add(&sources, "Shufflefair broke no promise.")
 	}
 	return strings.Join(slices.Concat(sources, notes, troubles), " ")
 }

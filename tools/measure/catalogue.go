@@ -106,16 +106,10 @@ func emulations() []results.Run {
 	const shaped = "run w.jsonl --scale 250 --links 1"
 	const inPlace = shaped + " --headroom 0.03 --transports in-place --congestion cubic" // Plain TCP has the same.
 	add("peak-100", "default", "peak --hosts 100", "run w.jsonl --scale 250")
-	const crowded = "crowded --hosts 32 --length 12s"
-	for _, workload := range []string{"peak --hosts 50", crowded, "habits --hosts 32 --length 12s", "racks --hosts 48 --rack-hosts 16 --load 0.9"} {
-		name := "shaped-" + strings.Fields(workload)[0]
-		add(name, "in-place", workload, inPlace)
-		add(name, "default", workload, shaped+" --headroom 0.03")
-		add(name, "tcp", workload, shaped+" --plain-tcp cubic")
-	}
-	add("busy-crowded", "in-place", crowded, inPlace+" --busy-cores")
-	add("busy-crowded", "default", crowded, shaped+" --headroom 0.03 --busy-cores")
-	add("busy-crowded", "tcp", crowded, shaped+" --plain-tcp cubic --busy-cores")
+	const racks = "racks --hosts 48 --rack-hosts 16 --load 0.9"
+	add("shaped-racks", "in-place", racks, inPlace)
+	add("shaped-racks", "default", racks, shaped+" --headroom 0.03")
+	add("shaped-racks", "tcp", racks, shaped+" --plain-tcp cubic")
 	const outside = "run w.jsonl --scale 125 --links 1 --queue 20ms --outside 2:1"
 	add("outside", "default", "lone --hosts 4", outside+" --headroom 0.03 --congestion cubic")
 	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
