@@ -418,6 +418,7 @@ func (a *agent) prolongLease(now coflow.Time, l *wire.Lease) {
 	a.leaseEnds = ends
 	if l.Fence.Term != a.term {
 		a.term, a.termAt = l.Fence.Term, now
+		a.worker.newTerms.Add(1)
 	}
 }
 

@@ -54,9 +54,10 @@ func (s *sample) age(now coflow.Time, count coflow.Bytes) time.Duration {
 
 // A lookUp is one answer about a sample.
 type lookUp struct {
-	At      time.Duration // when it came, since the window opened
-	Age     time.Duration // of its count
-	TooHigh bool          `json:",omitempty"` // The count was more than had been sent.
+	Asked, At time.Duration // when its call began and ended, since the window opened
+	Age       time.Duration // of its count
+	TooHigh   bool          `json:",omitempty"` // The count was more than had been sent.
+	OneTerm   bool          `json:",omitempty"` // None of the worker's agents heard a new leader during the call.
 }
 
 // watchCounts looks up the samples for as long as the load lasts. A count is dated by its answer, which can only add
@@ -65,11 +66,12 @@ func (c *worker) watchCounts(ctx context.Context, origin coflow.Time) {
 	time.Sleep(origin - clock.Now())
 	for i := 0; len(c.samples) > 0 && clock.Now() < origin+c.length(); i++ {
 		s := &c.samples[i%len(c.samples)]
+		asked, terms := clock.Now(), c.newTerms.Load()
 		if found, err := c.client(s.tenant).Get(ctx, s.id); err == nil && found.Service == client.Withheld {
 			c.note(func(r *workerResult) { r.Withheld++ })
 		} else if err == nil {
 			now, count := clock.Now(), coflow.Bytes(found.Service)
-			seen := lookUp{now - origin, s.age(now, count), count > s.delivered(now)}
+			seen := lookUp{asked - origin, now - origin, s.age(now, count), count > s.delivered(now), c.newTerms.Load() == terms}
 			c.note(func(r *workerResult) {
 				r.LookUps = append(r.LookUps, seen)
 				if c.measuring(now) {
@@ -82,7 +84,7 @@ func (c *worker) watchCounts(ctx context.Context, origin coflow.Time) {
 	}
 }
 
-// A Rollback is the check of service_rollback, on every answer that followed the kill of a leader.
+// A Rollback is the check of service_rollback, on every answer of a leader that followed a killed one.
 type Rollback struct {
 	Checked int     `json:"checked"`
 	Broken  int     `json:"broken"`
@@ -91,6 +93,9 @@ type Rollback struct {
 
 func (r *Rollback) check(seen lookUp, kills []time.Duration) {
 	earlier, _ := slices.BinarySearch(kills, seen.At)
+	if earlier > 0 && seen.Asked < kills[earlier-1] && seen.OneTerm { // A new leader answers hosts before it shows a count.
+		earlier-- // So this is the old one's answer, read late.
+	}
 	if earlier == 0 {
 		return
 	}

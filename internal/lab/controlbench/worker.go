@@ -83,6 +83,7 @@ type worker struct {
 	rules     *policy.Rules
 	agents    []*agent
 	leased    atomic.Int64
+	newTerms  atomic.Int64 // how often one of its agents has had a new leader's first lease
 	homes     []*jobHome
 	homesOf   [][]*jobHome // by tenant
 	names     atomic.Int64
