@@ -66,7 +66,7 @@ func TestACountInPlaceIsAtLeastWhatWasDelivered(t *testing.T) {
 	b.failOver()
 	short, example := 0, [2]int64{}
 	for i, cf := range coflows {
-		if counted := must(b.job.Get(b.ctx, cf.ID)).Service; counted < delivered[i] {
+		if counted := must(cluster.FirstCount(b.ctx, b.job, cf.ID)).Service; counted < delivered[i] {
 			short, example = short+1, [2]int64{counted, delivered[i]}
 		}
 	}

@@ -52,3 +52,16 @@ func AwaitService(ctx context.Context, c *client.Client, id client.ID, want int6
 		}
 	}
 }
+
+// FirstCount looks a coflow up until its count is not withheld, as it may be after a failover.
+func FirstCount(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+	for {
+		cf, err := c.Get(ctx, id)
+		if err != nil || cf.Service != client.Withheld {
+			return cf, err
+		}
+		if !clock.Pause(ctx, 20*time.Millisecond) {
+			return cf, fmt.Errorf("the count of coflow %d is still withheld: %s", id, cf.ServiceInDoubt)
+		}
+	}
+}

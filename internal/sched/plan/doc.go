@@ -20,7 +20,7 @@
 //
 // What all this costs at 20,000 hosts is in journal/decisions/a-planner-in-turns.md.
 //
-// Counts go on after an ending (finalcounts.go): see journal/decisions/a-count-rises-after-the-end.md.
+// Counts go on after an ending (finalcounts.go), and a new leader knows which of them it may lack (inherited.go).
 //
 // The reasons are in journal/decisions/what-the-coordinator-decides.md, journal/decisions/books-and-desks.md,
 // journal/decisions/sending-less.md, journal/decisions/only-the-jobs-word.md and journal/decisions/the-final-count.md.
