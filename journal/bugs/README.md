@@ -762,7 +762,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [N30, N32, T346, U9, N110, N111: Counts that stay short or late](counts/counts-that-stay-short.md)
 - 2027-01-09 [C132, VF3: A leader that did not know gave up after 10 s](counts/a-leader-that-did-not-know-gave-up.md)
 - 2027-01-09 [OG1, OG2, OJ3, OJ4: Silent hosts held up jobs that needed no count](counts/silent-hosts-held-up-jobs.md)
-- 2027-01-09 [A continuation inherits too little (RK1, open)](counts/a-continuation-inherits-too-little.md)
+- 2027-01-09 [A continuation inherits too little (RK1)](counts/a-continuation-inherits-too-little.md)
 - 2027-01-09 [A young ticket from an outage completed with no count](counts/a-young-ticket-completed-with-no-count.md)
 - 2027-01-09 [RG1: A retry after the completion is in no count](counts/a-late-retry-is-in-no-count.md)
 - 2027-01-09 [RG5, RG4: Finished coflows of streams keep their slots in an outage](counts/finished-streams-keep-their-slots.md)

@@ -4,7 +4,7 @@
 
 Status: current
 
-Since then, counts [rise for longer than 10 s](../bugs/counts/a-returning-hosts-bytes-were-ignored.md), and [deliveries wait for a sync](what-a-delivery-waits-for.md).
+Since then, counts [settle under any leader](a-count-settles.md), [rise for longer than 10 s](../bugs/counts/a-returning-hosts-bytes-were-ignored.md), and [deliveries wait for a sync](what-a-delivery-waits-for.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: superseded by [A count is shown only when it is known](a-count-is-shown-only-when-it-is-known.md)
 
 ## The problem
 

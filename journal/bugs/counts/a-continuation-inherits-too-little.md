@@ -1,4 +1,4 @@
-# A continuation inherits too little (RK1, open)
+# A continuation inherits too little (RK1)
 
 2027-01-09
 
@@ -11,3 +11,5 @@
 **Still open;** no fix was built. The log's late counts would have to carry the busiest port too.
 
 **Test.** `TestAContinuationInheritsWhatWasCountedAfterTheEnd` is expected to fail.
+
+**Since then** it is [mended](../../decisions/a-count-settles.md), and the test passes.

@@ -12,3 +12,5 @@
 A whole fix needs a log entry that takes the exactness back, and a watermark for each late retry. That was not built.
 
 **Test.** `TestARetryAfterTheCompletionIsCounted` in `test/disks` is expected to fail.
+
+**Since then** it is [mended](../../decisions/a-count-settles.md), and the test passes.

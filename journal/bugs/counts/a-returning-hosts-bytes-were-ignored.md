@@ -20,3 +20,5 @@ The log would have to keep every ended coflow's watermarks while any host is sil
 
 **Tests,** in `sched/plan`. `TestAFinalCountHasWhatOnlyALongAbsentHostKnows`, which was marked, and the three after it. `TestANewLeaderAddsWhatOnlyAReturningHostKnowsToAFinalCount` is expected to fail.
 In `sched/host`, `TestAHostTellsItsLastCountsAfterACancellation`.
+
+**Since then** [the log keeps the watermarks](../../decisions/a-count-settles.md), and that test passes.

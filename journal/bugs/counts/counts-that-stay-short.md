@@ -26,3 +26,5 @@ All that survives is the same in both, so the count is. It may not exceed what w
 In every such run an agent has started after the coflow did, and so the count is never called exact.
 
 An earlier test of N30 raced a report against the crash, and sometimes passed. The present one runs no leader until the records are gone.
+
+**Since then** N110 is [mended](../../decisions/a-count-settles.md), N111's counts are [withheld after a failover](../../decisions/a-count-is-shown-only-when-it-is-known.md), and the other four have [proofs and tests of a true answer](../../decisions/counts-that-nobody-can-know.md).

@@ -23,3 +23,5 @@ If a host stays away for `retain-for` after a cancel, `usage` never gets the byt
 `TestUsageHasTheBytesOfAHostThatOutstaysItsCancelledCoflow` is expected to fail.
 
 **Test.** `TestASilentHostHoldsUpOnlyTheCountsThatItMayHave` in `test/disks`. The tester's two scripts pass.
+
+**Since then** every call answers, and [withholds the count](../../decisions/a-count-is-shown-only-when-it-is-known.md). That closes OJ3 and OJ4.
