@@ -63,9 +63,12 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "show 99", exitUsage, "no coflow 99"},
 		{c.TenantToken("search"), "show a", exitUsage, "no coflow named"},
 		{tenant, "status --hosts", exitOK, "1 active, 0 queued, 2 lately ended"},
-		{tenant, "seal c --tunnels", exitOK, "and sealed."},
-		{tenant, "list --state active", exitOK, "c     active  connections  "},
+		{tenant, "seal c --tunnels --flows 1", exitOK, "and sealed."},
+		{tenant, "list --state active", exitOK, "c     active  1 and connections  "},
 		{tenant, "cancel c --reason \x1b[2Jgone", exitOK, "is cancelled: ?[2Jgone."},
+		{tenant, "register d --entrances h0", exitOK, "is active"},
+		{tenant, "seal d --tunnels --received", exitOK, "is complete"},
+		{tenant, "list --state complete", exitOK, "d     complete  connections  "},
 		{tenant, "doctor --wait 8s", exitFailed, "Waiting for agents: the leader does not hear from h0"},
 	} {
 		ids := strings.NewReplacer("#1", fmt.Sprint(first), "#2", fmt.Sprint(first+1))
