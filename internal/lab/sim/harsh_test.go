@@ -161,7 +161,26 @@ func TestConnectionsInPlaceBehindSlowUndeclaredUplinks(t *testing.T) {
 func TestAWideShareInPlaceWhoseCreditQueues(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
-	playHarshWith(t, InPlace, 3320114)
+	run := func(t *testing.T) Config {
+		c, err := Harsh(3320114)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Transports = InPlace
+		c.Workload.ScaleDown(250)
+		return c
+	}
+	t.Run("as drawn", func(t *testing.T) {
+		if !isExpectedToBreak(t, "T91", "progress") {
+			play(t, run(t))
+		}
+	})
+	t.Run("without the cut that leaves host 0 too slow for its 287 coflows", func(t *testing.T) {
+		t.Parallel()
+		c := run(t)
+		c.Faults = slices.DeleteFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity && f.Target == 0 })
+		play(t, c)
+	})
 }
 
 func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }
