@@ -43,8 +43,7 @@ type Planner struct {
 	startedAt coflow.Time
 	removals  []Removal
 
-	ownWord                firstReport // See HearLastLeader.
-	throttle, mostThrottle int         // See SetThrottle.
+	throttle, mostThrottle int // See SetThrottle.
 
 	coflowShards []*coflowShard
 	hostShards   []*hostShard // as many, which is a power of two
