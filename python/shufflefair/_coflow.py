@@ -313,7 +313,8 @@ class Coflow:
                 why = "a server that fails closes like one that has finished: check the answer, and call confirm_received()"
                 raise Error("unverified", f"the answer from {self._had_end} may be cut short, since {why}")
             if self.state == "complete" or (self.state == "unverified" and (seal["accept_broken"] or found["accept_broken"])):
-                self.delivered_is_lower_bound, self.delivered_in_doubt = found["service_is_lower_bound"], found.get("service_in_doubt", "")
+                self.delivered_is_lower_bound = found["service_is_lower_bound"]
+                self.delivered_in_doubt = found.get("service_in_doubt", "")
                 self.delivered_bytes = None if self.delivered_in_doubt else found["service_bytes"]
                 return
             if found["state"] != "active":

@@ -52,6 +52,17 @@ class Rules(unittest.TestCase):
     check_a_try = endings.Endings.check_a_try
     cut_short = endings.Endings.cut_short
 
+    def test_a_withheld_count_is_none_and_says_why(self):
+        call = self.client._call
+
+        def withholding(path, *rest):
+            answer = call(path, *rest)
+            return {**answer, "service_bytes": -1, "service_in_doubt": "h1 is unheard"} if path == "/v1/wait" else answer
+
+        with mock.patch.object(self.client, "_call", withholding), self.client.coflow() as c:
+            pass
+        self.assertEqual((c.state, c.delivered_bytes, c.delivered_in_doubt), ("complete", None, "h1 is unheard"))
+
     def test_a_tls_socket_of_an_ended_block_writes_nowhere_else(self):
         """Q1."""
         _, context = self.serve_tls()
