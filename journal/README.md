@@ -82,7 +82,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md): **superseded**
 - 2027-01-09 [Only the job's word completes connections](decisions/only-the-jobs-word.md)
-- 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md)
+- 2027-01-09 [Which retries need a leader](decisions/which-retries-need-a-leader.md): **superseded**
 - 2027-01-09 [A seal names its attempts](decisions/a-seal-names-its-attempts.md)
 - 2027-01-09 [Verdicts in an unfinished upgrade](decisions/verdicts-in-an-unfinished-upgrade.md): **superseded**
 - 2027-01-09 [A reader cannot know its flow's fate (T220)](decisions/a-reader-cannot-know-its-flows-fate.md)
