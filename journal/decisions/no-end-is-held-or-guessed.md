@@ -52,7 +52,8 @@ net/http reads a server's end when an idle connection times out, and also when o
 
 **urllib3's full pool** closes a spare connection while it handles `queue.Full`. Without the stack, that looks like a job whose own queue is full. It is reset, and if it had its answer the block succeeds unverified.
 
-**Reads that Python cannot see.** The prototype doubted every socket whose descriptor had been asked for, but urllib3 asks before each reuse. The kernel keeps the peer's FIN in the receive queue until a read takes it, and `SO_MEMINFO` shows that, so the block asks. asyncio reads every end at once, so there the block watches the program's `StreamReader` instead.
+**Reads that Python cannot see.** The prototype doubted every socket whose descriptor had been asked for, but urllib3 asks before each reuse. The kernel keeps the peer's FIN in the receive queue until a read takes it, and `SO_MEMINFO` shows that, so the block asks. A read that takes the last bytes also takes an end that has come with them. We first took that for proof that nobody else had read it, which would have completed a bare read of a missing body. Two failures in 20 crowded runs of a test in place led us there. Such a block now succeeds unverified.
+asyncio reads every end at once, so there the block watches the program's `StreamReader` instead.
 
 **A Python socket that is closed while a child has it.** Ending it could cut the child short, and waiting is a held end. It is reset, and the error names `shutdown`. That fails a job which forks a pool while a socket is open, until it adds that call.
 

@@ -12,6 +12,7 @@ from typing import Any, Literal
 
 from ._agent import ANSWER_TIMEOUT, Agent, BrokenAtOnce, Deadline, Error, persist
 from ._connection import Connection, LeftBehind, Spare
+from ._stream import ServersEnd
 from ._token import read_token, token_in
 
 # After an exception the coflow is cancelled if that can be done in this time. Otherwise it expires.
@@ -141,7 +142,7 @@ class Coflow:
         self.delivered_is_lower_bound = False
         """The count may still rise, as it can for about a second after the end, or a fault has cost it some bytes."""
         self.state = "active"
-        """After the block's success `complete` or `delivered`, or `unverified` after `accept_broken` or a pool's overflow."""
+        """After the block's success `complete` or `delivered`, or `unverified` after `accept_broken` or where the block cannot tell."""
         self.reason = ""
         """Why it is not complete."""
         self._caller = caller
@@ -152,7 +153,7 @@ class Coflow:
         self._failure: Error | None = None  # of a connection
         self._ended = threading.Event()
         self._watcher: threading.Thread | None = None
-        self._had_spare = False
+        self._unsure = False  # Something has happened that sound jobs and failed ones both do. It costs the word, and no more.
         self._had_end = ""  # a server whose end the job may have read
         self._acknowledge: Callable[[], None] | None = None
         self._accept_broken = False
@@ -237,12 +238,13 @@ class Coflow:
 
     def _note(self, error: Error) -> None:
         if isinstance(error, Spare):
-            self._had_spare = True
+            self._unsure = True
         elif self._failure is None or isinstance(error, LeftBehind):
             self._failure = error
 
     def _note_end(self, connection: Connection) -> None:
-        if connection.read_the_end:
+        self._unsure |= connection.servers_end is ServersEnd.UNKNOWN
+        if connection.servers_end is ServersEnd.READ:
             self._had_end = connection.target
 
     def _raise_unless_excused(self) -> None:
@@ -292,8 +294,8 @@ class Coflow:
         seal = {
             "id": self._id,
             "caller": self._caller,
-            "received": self._received or not (self._failure or self._had_end or self._had_spare),
-            "accept_broken": self._accept_broken or self._had_spare,
+            "received": self._received or not (self._failure or self._had_end or self._unsure),
+            "accept_broken": self._accept_broken or self._unsure,
             "until": until,
         }
         try:

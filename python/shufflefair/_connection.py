@@ -10,7 +10,7 @@ from typing import Any
 from . import _kernel
 from ._agent import ACCEPT_TIMEOUT, Agent, Answer, BrokenAtOnce, Deadline, Error
 from ._socket import Socket, Watched
-from ._stream import LEFT_BEHIND, LEFT_OPEN, State, Stream
+from ._stream import LEFT_BEHIND, LEFT_OPEN, ServersEnd, State, Stream
 
 with contextlib.suppress(ImportError):  # Python can be built without TLS.
     from ._tls import watch_tls
@@ -51,7 +51,7 @@ class Connection:
 
     def __init__(self, agent: Agent, request: dict[str, Any], deadline: Deadline) -> None:
         self.target = f"{request['host']}:{request['port']}"
-        self.read_the_end = False  # This is known once it has finished.
+        self.servers_end = ServersEnd.UNREAD  # This is known once it has finished.
         with contextlib.ExitStack() as undo:
             self._events: Answer = agent.open("/v1/tunnel", request, timeout=deadline.limit())
             undo.callback(self._events.close)
@@ -204,6 +204,6 @@ class Connection:
             code = "client_failed" if was_reset and error.code == "target_failed" else error.code
             kind = LeftBehind if self._stream.unnoticed else Spare if self._stream.spare else Error
             raise kind(code, self._broke(why)) from None
-        self.read_the_end = self._stream.may_have_read_the_end()
+        self.servers_end = self._stream.servers_end()
         self._let_go()
         self._raise_if_discarded()

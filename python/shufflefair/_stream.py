@@ -53,6 +53,14 @@ class State(enum.Enum):
     RESET = enum.auto()
 
 
+class ServersEnd(enum.Enum):
+    """Whether the program has read to the end of the server's stream."""
+
+    UNREAD = enum.auto()
+    READ = enum.auto()
+    UNKNOWN = enum.auto()  # It came with the last bytes, so the kernel keeps no trace of a read through a bare descriptor.
+
+
 class Stream:
     """The block's descriptor of a socket, and what the program's descriptors have told it."""
 
@@ -88,17 +96,19 @@ class Stream:
     def note_read(self, count: int) -> None:
         self.answered |= count > 0
         self.read_the_end |= not count and not self.reads_ahead
-        if self._has_unseen_readers():
-            self._took_end_in_sight = not count or _kernel.has_taken_end(self.kept)
+        self._took_end_in_sight = not count or _kernel.has_taken_end(self.kept)
 
-    def _has_unseen_readers(self) -> bool:
-        return self.reads_unseen or self.sharing.handed_out or self.sharing.was_forked
-
-    def may_have_read_the_end(self) -> bool:
+    def servers_end(self) -> ServersEnd:
         """Is asked once the agent has seen all bytes read. The kernel shows whether anybody has taken the server's end."""
-        if self.read_the_end or not self._has_unseen_readers() or self._took_end_in_sight:
-            return self.read_the_end
-        return _kernel.has_taken_end(self.kept) or self._left_to_a_reader
+        if self.read_the_end:
+            return ServersEnd.READ
+        if not (self.reads_unseen or self.sharing.handed_out or self.sharing.was_forked):
+            return ServersEnd.UNREAD
+        if self._left_to_a_reader:
+            return ServersEnd.READ
+        if self._took_end_in_sight:
+            return ServersEnd.UNKNOWN
+        return ServersEnd.READ if _kernel.has_taken_end(self.kept) else ServersEnd.UNREAD
 
     def reset(self, why: str = "") -> None:
         """A forked process only closes its own descriptor."""

@@ -524,7 +524,7 @@ class Rules(unittest.TestCase):
 
         def by_socket(s, to_the_end):
             s.recv(4, socket.MSG_WAITALL)
-            select.select([s], [], [])  # The end has come.
+            select.select([socket.socket.fileno(s)], [], [])  # The end has come. This hands no descriptor out.
             if to_the_end:
                 s.recv(1)
 
@@ -569,6 +569,18 @@ class Rules(unittest.TestCase):
                     run(bool, to_the_end=True)
                 self.assertEqual(run(shufflefair.Coflow.accept_broken, to_the_end=True), "unverified")
                 self.assertEqual(run(shufflefair.Coflow.confirm_received, to_the_end=True), "complete")
+
+    def test_an_end_that_comes_with_the_last_bytes_completes_no_bare_read(self):
+        """In place, the read of the header takes the end too. A tunnel sends that only afterwards."""
+        self.serve(lambda connection: connection.sendall(b"head"))
+        for hands_out_first in True, False:
+            with contextlib.suppress(shufflefair.Error), self.client.coflow(timeout=30) as c, c.connect("h1", PORT) as s:
+                ended = select.poll()
+                ended.register(s if hands_out_first else socket.socket.fileno(s), select.POLLRDHUP)
+                ended.poll(1000)
+                s.recv(4, socket.MSG_WAITALL)
+                self.assertEqual(os.read(s.fileno(), 100), b"")
+            self.assertEqual(c.state, "unverified")
 
     def test_a_childs_download_needs_the_jobs_word(self):
         self.serve(lambda connection: connection.sendall(b"half"))

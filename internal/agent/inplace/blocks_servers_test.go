@@ -77,7 +77,7 @@ with shufflefair.Client().coflow() as c:
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     reset = select.poll()
-    reset.register(s, select.POLLHUP)
+    reset.register(socket.socket.fileno(s), select.POLLHUP)  # The block must not take this for a reader.
     reset.poll(3000)
     for late in sys.argv[1:]:
         if late == "after a reset":
