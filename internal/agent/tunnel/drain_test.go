@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -35,7 +34,7 @@ func TestAForwardOutlastsARestartDuringADrain(t *testing.T) {
 	testenv.Need(t, "ss")
 	t.Parallel()
 	b := newTestbed(t)
-	address, interrupt := b.forward("h0", client.Unverified)
+	address, interrupt := b.forward("h0", allRead)
 	drain := func(on bool) {
 		must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: "h0", Draining: &on}))
 	}
