@@ -181,6 +181,24 @@ func TestASenderReportsDeliveriesAgainToANewLeader(t *testing.T) {
 	}
 }
 
+// The job's word ends the coflow just after a failover, and the receiver may have lost its disk.
+func TestASendersAcknowledgementIsNotDelayedPastItsCoflowsEnd(t *testing.T) {
+	s := newTestNet(t, 2)
+	s.flow(first, 0, 1, coflow.MB, coflow.GB)
+	s.run(20 * time.Millisecond)
+	s.hosts[1].Receiver.Confirm(s.now, s.hosts[1].finished[0])
+	s.run(time.Second)
+	sender := s.hosts[0]
+	sender.reports = nil
+	sender.LeaderChanged(s.now)
+	s.run(10 * ms)
+	s.endCoflow(coflow.Complete)
+	s.run(Heartbeat + ms)
+	if got := sender.acks(); len(got) != 1 || got[0].Bytes != coflow.MB {
+		t.Errorf("by its first report after the end, the sender has said %v", got)
+	}
+}
+
 // On a path that loses messages each gap calls for a full report, and the receiver may be dead.
 func TestFullReportsDoNotPutOffASendersAcknowledgement(t *testing.T) {
 	s := newTestNet(t, 2)

@@ -81,8 +81,15 @@ func (k *Keeper) Add(c *Coflow, tenant coflow.Tenant, ack Entry) {
 	}
 }
 
-// Release gives a tenant back the room of a coflow that has ended. What is due is still reported.
-func (k *Keeper) Release(c *Coflow) { k.charge(c, -c.charged) }
+// Release gives a tenant back the room of a coflow that has ended. What is due is still reported. So are a sender's
+// acknowledgements that were being delayed, since the leader settles the count with the next report.
+func (k *Keeper) Release(c *Coflow) {
+	k.charge(c, -c.charged)
+	if c.repeating {
+		c.repeating = false
+		k.fallDue(&c.sent, len(c.sent.bytes))
+	}
+}
 
 // Drop forgets a coflow's acknowledgements.
 func (k *Keeper) Drop(c *Coflow) {
@@ -119,9 +126,11 @@ func (k *Keeper) Repeat(c *Coflow) {
 		l.reported, l.due = 0, 0
 	}
 	k.fallDue(&c.received, len(c.received.bytes))
-	c.repeating = len(c.sent.bytes) > 0
+	c.repeating = len(c.sent.bytes) > 0 && c.IsLive()
 	if c.repeating {
 		k.repeating = append(k.repeating, c)
+	} else {
+		k.fallDue(&c.sent, len(c.sent.bytes))
 	}
 }
 
