@@ -161,26 +161,28 @@ func TestConnectionsInPlaceBehindSlowUndeclaredUplinks(t *testing.T) {
 func TestAWideShareInPlaceWhoseCreditQueues(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
-	run := func(t *testing.T) Config {
-		c, err := Harsh(3320114)
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.Transports = InPlace
-		c.Workload.ScaleDown(250)
-		return c
-	}
 	t.Run("as drawn", func(t *testing.T) {
 		if !isExpectedToBreak(t, "T91", "progress") {
-			play(t, run(t))
+			play(t, harsh(t, InPlace, 3320114))
 		}
 	})
 	t.Run("without the cut that leaves host 0 too slow for its 287 coflows", func(t *testing.T) {
 		t.Parallel()
-		c := run(t)
+		c := harsh(t, InPlace, 3320114)
 		c.Faults = slices.DeleteFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity && f.Target == 0 })
 		play(t, c)
 	})
+}
+
+// harsh is the run of torture --scale 250 with that seed.
+func harsh(t *testing.T, transports Transports, seed uint64) Config {
+	c, err := Harsh(seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Transports = transports
+	c.Workload.ScaleDown(250)
+	return c
 }
 
 func playHarsh(t *testing.T, seeds ...uint64) { playHarshWith(t, Streams, seeds...) }
@@ -189,13 +191,7 @@ func playHarshWith(t *testing.T, transports Transports, seeds ...uint64) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("shufflefair torture --scale 250 --transports ", transports, " --seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c, err := Harsh(seed)
-			if err != nil {
-				t.Fatal(err)
-			}
-			c.Transports = transports
-			c.Workload.ScaleDown(250)
-			play(t, c)
+			play(t, harsh(t, transports, seed))
 		})
 	}
 }

@@ -103,3 +103,24 @@ func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
 		play(t, c)
 	}
 }
+
+// journal/measurements/torture-under-the-jobs-word.md has what is known of these.
+func TestSeedsThatStillBreakAPromise(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	for _, seed := range []struct {
+		bug, promise string
+		transports   Transports
+		number       uint64
+	}{
+		{"RY1", "service_rollback", InPlace, 1586018},
+		{"RY2", "tenant_share", Streams, 3585053},
+		{"RY3", "floor", InPlace, 1586005},
+	} {
+		t.Run(fmt.Sprint(seed.number), func(t *testing.T) {
+			if !isExpectedToBreak(t, seed.bug, seed.promise) {
+				play(t, harsh(t, seed.transports, seed.number))
+			}
+		})
+	}
+}
