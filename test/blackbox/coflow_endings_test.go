@@ -285,12 +285,12 @@ func TestACallersWordOutlivesTheLeader(t *testing.T) {
 			x := newTrial(t, 60*time.Second)
 			x.registerFor(1, "shared", 0)
 			c := x.registerFor(2, "shared", 0)
+			whole := x.download(c.Ticket) // The first seal closes the coflow to new connections.
 			x.expect("the first word", errorOf(x.Seal(x.ctx, c.ID, client.Seal{Tunnels: true, Received: true, Caller: 1})), nil)
 			x.hosts[2].stop(syscall.SIGTERM)
 			if failover {
 				x.settle()[0].kill()
 			}
-			whole := x.download(c.Ticket)
 			time.Sleep(settleTime)
 			x.expectState(c.ID, client.Active)
 			x.expectComplete(c.ID, client.Seal{Tunnels: true, Received: whole, Caller: 2})
