@@ -39,7 +39,8 @@ func (v *verdict) contact(a *attempt, t int64) int64 {
 }
 
 // withheld judges an answer that shows no count. A leader cannot tell which hosts a job has used, so any that it has not
-// heard will do. It trusts a restarted agent a second after it has heard it.
+// heard will do. It trusts a restarted agent a second after it has heard it. A term can begin seconds after the fault
+// that led to it, and its leader has then heard nobody.
 func (v *verdict) withheld(p string, k call) {
 	unheard := func(h int) bool {
 		starting := func(f *fault) bool {
@@ -47,9 +48,10 @@ func (v *verdict) withheld(p string, k call) {
 		}
 		return v.hostAway(h).overlap(k.From-sec, k.To+1) > 0 || slices.ContainsFunc(v.Faults, starting)
 	}
+	newTerm := slices.ContainsFunc(v.Terms, func(began int64) bool { return began <= k.To && k.From <= began+settling })
 	if k.Doubt == "" {
 		v.fail(p, k.To, "%s: %s withholds the count, and does not say why", k.Name, k.Op)
-	} else if !slices.ContainsFunc(v.Plan.everyHost(), unheard) {
+	} else if !newTerm && !slices.ContainsFunc(v.Plan.everyHost(), unheard) {
 		v.fail(p, k.To, "%s: %s withholds the count, though the leader must have heard every host: %s", k.Name, k.Op, k.Doubt)
 	}
 }

@@ -346,7 +346,7 @@ func (l *load) flow(cf client.Coflow, id uint64, f flow, ended chan struct{}, be
 func (l *load) every(seed uint64, perSecond float64, limit int, f func(r *rand.Rand)) {
 	l.jobs.Go(func() {
 		r, room := rand.New(rand.NewPCG(l.Plan.Seed, seed)), make(chan struct{}, limit)
-		for ; now() < l.until; sleep(int64(r.ExpFloat64() / perSecond * 1e9)) {
+		for ; now() < l.until; sleep(int64(r.ExpFloat64() / (perSecond * l.Plan.Jobs) * 1e9)) {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			select {
 			case room <- struct{}{}:

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,7 @@ type plan struct {
 	Encrypt, InPlace          bool
 	Faults                    string        // parts of the names of the faults to use; empty for all
 	Calm                      float64       // stretches the time between faults
+	Jobs                      float64       // scales how often jobs start
 	Clocks                    time.Duration // how far a wall clock may be set wrong
 	OldDisks                  bool          // the agents' faults are those of onOldDisks
 	BusyCores                 bool          // a process spins on every core, and the agents run in real time
@@ -78,7 +80,7 @@ func main() {
 	// batch of fixes. journal/measurements/the-audits-of-release-0.2.0.md has their runs.
 	p := plan{Seed: seed, Coordinators: setting("COORDINATORS", 3+2*int(seed%2)), Hosts: 8, Mbps: setting("MBPS", 200),
 		Slice: setting("SLICE", []float64{0.1, 0.1, 0.1, 0.2, 0.05}[seed%5]), Encrypt: seed%3 == 0, InPlace: setting("IN_PLACE", false),
-		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0),
+		Faults: os.Getenv("AUDIT_FAULTS"), Calm: setting("CALM", 1.0), Jobs: setting("JOBS", 1.0),
 		Clocks: setting("CLOCK_DAYS", time.Duration(0)) * 24 * time.Hour, OldDisks: setting("OLD_DISKS", false)}
 	// BUSY_CORES shows the agents as deploy/ runs them on a full host. It is off because it needs root, and leaves the applications
 	// less time. Turn it on after a change to when agents wake. See journal/measurements/auditing-in-place-again.md.
@@ -158,11 +160,16 @@ func (c *cluster) lookAtAll() {
 	}
 }
 
-// readLogs notes a token, a ticket, a key or a panic in a node's log.
+var leading = regexp.MustCompile(`time=(\S+) level=INFO msg=leading `)
+
+// readLogs notes a token, a ticket, a key or a panic in a node's log, and when each term began.
 func (c *cluster) readLogs() {
 	secrets := append(slices.Collect(maps.Values(c.tokens)), "sft1", "PRIVATE KEY", "panic", "fatal error")
 	for _, n := range slices.Concat(c.coords, c.agents) {
 		log := string(must(os.ReadFile(c.state + "/" + n.name + ".log")))
+		for _, line := range leading.FindAllStringSubmatch(log, -1) {
+			c.Terms = append(c.Terms, c.Start+int64(must(time.Parse(time.RFC3339, line[1])).Sub(c.Began)))
+		}
 		for _, secret := range secrets {
 			if strings.Contains(log, secret) {
 				c.note("no_crash", "the log of %s contains %.12q", n.name, secret)

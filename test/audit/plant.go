@@ -109,7 +109,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			}
 		})...)
 	}
-	noFaults := func(r *record) { r.Faults = nil }
+	noFaults := func(r *record) { r.Faults, r.Terms = nil, nil }
 	stream := new(attempt)
 	if i := slices.IndexFunc(r.Attempts, good); i >= 0 {
 		stream = r.Attempts[i]
@@ -286,7 +286,7 @@ func plant(r *record, honest *verdict) (missed []string) {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Refused: slices.Clone(r.Refused), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Refused: slices.Clone(r.Refused), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Terms: r.Terms, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
 		d.spoil(spoiled)
 		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)

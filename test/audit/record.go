@@ -155,6 +155,7 @@ type record struct {
 	Faults   []*fault
 	Deaths   map[int][]int64        // by host: when its agent was killed or told to stop
 	Returns  map[int][]int64        // by host: when its agent had started after a reboot
+	Terms    []int64                // when a member began to lead, by its log
 	Seals    map[string]client.Seal // by name: the first seal of each job
 	Stalls   map[string][]event     // by worker
 	Notes    []finding              // what the driver saw for itself
