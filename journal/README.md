@@ -139,6 +139,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [A quick test suite, and the long audits on the new core](decisions/quick-tests.md)
 - 2027-01-05 [Comparing with the strongest form of each baseline](decisions/honest-baselines.md)
 - 2027-01-05 [When a run is broken, void or good](decisions/what-a-verdict-may-say.md)
+- 2027-01-09 [Auditing the job's word, named attempts and withheld counts](decisions/auditing-the-jobs-word.md)
 - 2027-01-05 [Generating the documents' figures and reference](decisions/generated-documents.md)
 - 2027-01-08 [One launcher, stages side by side, and marks that always show their bugs](decisions/stages-of-ci.md)
 - 2027-01-09 [Fourteen places where the documents disagreed](decisions/fourteen-contradictions.md)

@@ -264,6 +264,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A block fails at a translated port (U15)](in-place/a-block-fails-at-a-translated-port.md)
 - 2027-01-09 [The slice kept an uplink's probes waiting for a minute (RT1)](in-place/the-slice-emptied-an-uplinks-probes.md)
 - 2027-01-09 [Linux 6.6 refused the programs (W4)](in-place/linux-6-6-refused-the-programs.md)
+- 2027-01-09 [A late look dated many bytes at one instant](in-place/a-late-look-dated-many-bytes-at-once.md)
 
 ## Clients and commands
 
@@ -472,6 +473,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [S50: A cancelled context passed for a flow's end](streams/a-cancelled-context-passed-for-a-flows-end.md)
 - 2027-01-06 [S60: A reader failed a flow that was acknowledged](streams/a-reader-failed-a-flow-that-was-acknowledged.md)
 - 2027-01-08 [T343, open: Readers got bursts from a paced port](streams/readers-got-bursts-from-a-paced-port.md)
+- 2027-01-09 [A pause of the disk failed all of a client's streams](streams/a-pause-of-the-disk-failed-all-streams.md)
 
 ## The log and the disks
 
@@ -840,3 +842,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [T341, T360: Overloaded benchmarks broke `complete_after_ack`](tests/overloaded-benchmarks-broke-complete-after-ack.md)
 - 2027-01-09 [A test of `report` needed a quiet machine](tests/a-report-repeated-a-late-job.md)
 - 2027-01-09 [A test's stops fell into step with TCP's timer](tests/stops-in-step-with-tcps-timer.md)
+- 2027-01-09 [The audit took its own gaps for lost bytes](tests/the-audit-took-its-own-gaps-for-lost-bytes.md)

@@ -6,8 +6,8 @@
 //
 // Inside the package every time is on the run's clock, counted from the run's start.
 //
-// The reasons are in journal/decisions/auditing-at-scale.md, journal/decisions/can-the-audit-fail.md and
-// journal/decisions/what-a-verdict-may-say.md.
+// The reasons are in journal/decisions/auditing-at-scale.md, journal/decisions/can-the-audit-fail.md,
+// journal/decisions/what-a-verdict-may-say.md and journal/decisions/auditing-the-jobs-word.md.
 package audit
 
 import (

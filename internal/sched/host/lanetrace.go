@@ -12,7 +12,8 @@ import (
 // window of 100. So bytes are traced at the times at which they left, and the shell sorts a step's events.
 // The kernel remembers only its latest departures, so what left early in a long wait for the look is traced as SentEarlier.
 //
-// See journal/bugs/in-place/bytes-were-dated-when-their-agent-looked.md.
+// See journal/bugs/in-place/bytes-were-dated-when-their-agent-looked.md and
+// journal/bugs/in-place/a-late-look-dated-many-bytes-at-once.md.
 
 // oneDeparture is the most of a port's time that a departure is believed to stand for, when earlier ones may be forgotten.
 const oneDeparture = 2 * time.Millisecond
