@@ -31,12 +31,14 @@ We first withheld counts during every term's first reports. Ordinary failovers t
 
 ## The rule
 
-Each heartbeat and append says whether the leader **vouches**: the log has every byte that its hosts delivered over 0.9 s ago, and names the hosts that it still waits for. The next leader takes the newest such word among its voters, if a majority of the members remember one.
+Each heartbeat and append says whether the leader **vouches**: the log has every byte that its hosts delivered over 0.9 s ago, and names the hosts that it still waits for. The next leader takes the newest such word among its voters, if a majority of the members remember one from that same leader.
 Unless that vouches, it withholds each older count that may still rise, until every host that has ever started has been heard or removed.
 
 **Why that is enough.** Let S be when the last leader stopped or lost its majority. Some message of it reached a majority less than 0.1 s before S, which is four heartbeats. A leader that manages none for longer is taken to have stopped then.
 The voters that remember are a majority too, so one of them has that message or a later one. If the newest vouches, the log had all bytes from before S - 1 s, and the new leader has that log.
 A term vouches only once it has saved its own hosts' first reports, so a short term in between casts doubt. In doubt, a host that is not waited for has never had a lease, and so was never in contact.
+
+The first version counted a word from any earlier leader as memory. [A second reader](../measurements/a-second-reading-of-endings-and-counts.md) found that a deposed leader could then hide a member's restart.
 
 ## What the leader took for current
 

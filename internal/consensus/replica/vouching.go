@@ -51,12 +51,17 @@ func (v *vouchings) receive(m *consensus.Message) {
 	}
 }
 
-// before returns the newest from before a term, if a majority of the members remember any.
+// before returns the newest from before a term, if a majority of the members remember any from the same leader.
+// What a member has heard from an earlier one does not show that it has forgotten nothing, since that may have come late.
 func (v *vouchings) before(term uint64, members []Member) (newest consensus.Vouching) {
+	for _, m := range members {
+		if heard := v.voters[m.Name]; heard.Term < term {
+			newest = newer(newest, heard)
+		}
+	}
 	remember := 0
 	for _, m := range members {
-		if heard := v.voters[m.Name]; heard.Term != 0 && heard.Term < term {
-			newest = newer(newest, heard)
+		if v.voters[m.Name].Term == newest.Term {
 			remember++
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
 // C132. The first leader vouches for a second. Each story then ends its term, and says whether the next leader may trust it.
@@ -65,5 +67,16 @@ func TestANewLeaderLearnsFromAMajorityWhetherTheLastVouched(t *testing.T) {
 				})
 			}, 3, 5)
 		})
+	}
+}
+
+// Of five members, a, b and c heard the leader of term 2 cease to vouch. Then b restarted, and heard only e, which had led
+// in term 1 and been paused ever since. It has forgotten all the same.
+func TestADeposedLeaderGivesARestartedMemberNoMemory(t *testing.T) {
+	members := []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	deposed, early := consensus.Vouching{Term: 1, Number: 10, Vouches: true}, consensus.Vouching{Term: 2, Number: 50, Vouches: true}
+	v := vouchings{campaign: 3, voters: map[string]consensus.Vouching{"b": deposed, "d": early, "e": deposed}}
+	if last := v.before(3, members); last.Vouches {
+		t.Errorf("d, which was cut off early in term 2, goes by %+v", last)
 	}
 }
