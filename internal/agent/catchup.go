@@ -90,6 +90,7 @@ func (a *Agent) learnSetup(now coflow.Time) {
 	capacity := cmp.Or(self.Capacity, coflow.Rate(a.node.Self.Capacity))
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
 	a.core.LearnRacks(d.All())
+	a.core.Usage().LearnForks(d.Forks)
 	for _, t := range d.Tenants {
 		a.core.LearnWeight(now, d.Version, t.Tenant, t.Weight)
 	}

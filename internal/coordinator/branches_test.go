@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/home"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -92,4 +95,31 @@ func TestARepeatedNumberGivesNobodyAnothersIdentity(t *testing.T) {
 	must(0, errors.Join(restoreLater(), refusal(t, c, older)))(t)
 	lost.expectAccess(t, c, false)
 	present.expectAccess(t, c, true)
+}
+
+// D60. An agent is cut off with bytes of a tenant that a restore then undoes. It tells them once another has that number.
+func TestALostTenantsBytesAreBilledToNoOther(t *testing.T) {
+	t.Parallel()
+	c, then := coordinatortest.New(t, 1), replica.Era()-3600
+	leader, book := c.Members[0], usage.NewBook(1)
+	restore := leader.BackUpStateFor(func() uint64 { return then })
+	for _, application := range []string{"lost", "present"} {
+		must(0, restore())(t)
+		tenant := must(trust.ReadTicket(makeNewcomers(t, c).tickets["standing"]))(t).Tenant
+		book.LearnForks(leader.Directory().Forks)
+		book.AddUsed(tenant, application, 100)
+	}
+	report := &wire.Report{Incarnation: 1, Seq: 1, Full: true}
+	if book.TakeUsed(report); len(report.Used) != 2 || report.Used[0].Tenant != report.Used[1].Tenant {
+		t.Fatalf("the number is not repeated in %+v", report.Used)
+	}
+	leader.TakeReport(report)
+	var rows []*apiv1.UsageRow
+	eventually(t, "a row of usage", func() bool {
+		rows = must(connect(t, c, "admin").Insight().GetUsage(patient(t), new(apiv1.GetUsageRequest)))(t).Rows
+		return slices.ContainsFunc(rows, func(row *apiv1.UsageRow) bool { return row.Application == "present" })
+	})
+	if len(rows) != 1 || rows[0].Bytes != 100 {
+		t.Errorf("the usage is %v", rows)
+	}
 }

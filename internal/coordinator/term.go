@@ -336,7 +336,7 @@ func (c *Coordinator) takeReports(reports []*wire.Report) {
 	t.recorder.record(reports)
 	t.inferrer.record(reports)
 	t.monitoring.spent.record(reports)
-	t.usage.record(reports)
+	t.usage.record(reports, t.Setup().Forks)
 	t.backlogLock.Lock()
 	bundle := t.backlog.Spare()
 	t.backlogLock.Unlock()

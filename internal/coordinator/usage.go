@@ -48,15 +48,16 @@ func (m *usageMeter) confirm(l *wire.Lease) {
 	l.UsedBy, l.NextUsed = last.Incarnation, last.Number+1
 }
 
-func (m *usageMeter) record(reports []*wire.Report) {
+// record leaves out the bytes of tenants that a restore has undone.
+func (m *usageMeter) record(reports []*wire.Report, forks coflow.Forks) {
 	for _, r := range reports {
 		if len(r.Used) > 0 {
-			m.add(r.Used, registry.UsedBatch{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber})
+			m.add(r.Used, forks, registry.UsedBatch{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber})
 		}
 	}
 }
 
-func (m *usageMeter) add(all []wire.Used, batch registry.UsedBatch) {
+func (m *usageMeter) add(all []wire.Used, forks coflow.Forks, batch registry.UsedBatch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if batch.Number != 0 {
@@ -71,6 +72,9 @@ func (m *usageMeter) add(all []wire.Used, batch registry.UsedBatch) {
 	}
 	for _, u := range all {
 		key := registry.Used{Tenant: u.Tenant, Application: strings.ToValidUTF8(u.Application[:min(len(u.Application), coflow.MaxApplication)], "")}
+		if u.Branch != forks.OfTenant(u.Tenant) {
+			u.Bytes = 0 // Its batch must still reach the log, or the host would repeat it for ever.
+		}
 		if _, known := m.unsaved[key]; !known && len(m.unsaved) >= maxUnsaved {
 			key.Application = registry.OtherApplications
 		}

@@ -46,7 +46,7 @@ func useThroughFaults(t *testing.T, seed uint64, diskAge func(*rand.Rand) int) (
 		leader = new(usageMeter)
 		leader.begin(log.UsedBatches())
 	}
-	report := func() { leader.record([]*wire.Report{new(take())}) }
+	report := func() { leader.record([]*wire.Report{new(take())}, nil) }
 	save := func() {
 		if news := leader.take(); len(news.Use) > 0 {
 			for range 1 + dice.IntN(2) {

@@ -19,6 +19,9 @@ Branch 0 is left out of every format, so all that earlier releases signed stays 
 
 **Cost.** An agent whose directory is from before a restore refuses the hosts and tenants made since, until it has a newer one. It cannot tell a later branch from a lost one.
 
-**What stays.** We kept the note of numbers and the wait for the clock, so that repeats stay rare. Agents still key their saved usage by the tenant's number. If that is repeated, bytes that a cut-off agent has yet to report are billed to the new tenant.
+**What stays.** We kept the note of numbers and the wait for the clock, so that repeats stay rare.
+
+**Usage.** At first agents kept their unreported bytes by the tenant's number alone, and a second reader's test had those of a lost tenant billed to the new one. Each row now has the branch that the agent's directory gave the number, and the leader drops a row whose branch is not its own.
+Dropping rows when a new directory comes would need no field, but a report can reach the leader before the directory reaches its host. The test is `TestALostTenantsBytesAreBilledToNoOther`.
 
 **Test.** `TestARepeatedNumberGivesNobodyAnothersIdentity` repeats the numbers and the names. It replaces a marked test that demanded different numbers from equal inputs.

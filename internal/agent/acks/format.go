@@ -136,7 +136,7 @@ func encodeUse(use usage.Saved) *storev1.UnsavedUse {
 	for _, b := range use.Batches {
 		batch := &storev1.UnsavedUse_Batch{Agent: b.Agent, Number: b.Number}
 		for _, u := range b.Used {
-			batch.Rows = append(batch.Rows, &storev1.UnsavedUse_Row{Tenant: uint32(u.Tenant), Application: []byte(u.Application), Bytes: int64(u.Bytes)})
+			batch.Rows = append(batch.Rows, &storev1.UnsavedUse_Row{Tenant: uint32(u.Tenant), Application: []byte(u.Application), Bytes: int64(u.Bytes), Branch: uint64(u.Branch)})
 		}
 		out.Batches = append(out.Batches, batch)
 	}
@@ -148,7 +148,7 @@ func decodeUse(in *storev1.UnsavedUse) usage.Saved {
 	for _, b := range in.GetBatches() {
 		batch := usage.Batch{Agent: b.Agent, Number: b.Number}
 		for _, u := range b.Rows {
-			batch.Used = append(batch.Used, wire.Used{Tenant: coflow.Tenant(u.Tenant), Application: string(u.Application), Bytes: coflow.Bytes(u.Bytes)})
+			batch.Used = append(batch.Used, wire.Used{Tenant: coflow.Tenant(u.Tenant), Application: string(u.Application), Bytes: coflow.Bytes(u.Bytes), Branch: coflow.Branch(u.Branch)})
 		}
 		use.Batches = append(use.Batches, batch)
 	}

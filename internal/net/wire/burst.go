@@ -23,12 +23,14 @@ type Used struct {
 	Tenant      coflow.Tenant
 	Application string
 	Bytes       coflow.Bytes
+	Branch      coflow.Branch // of the tenant's number, since a restore may give that out again before the bytes are told
 }
 
 func (u *Used) walk(f *fields) {
 	integer(f, 1, &u.Tenant)
 	text(f, 2, &u.Application)
 	integer(f, 3, &u.Bytes)
+	integer(f, 4, &u.Branch)
 }
 
 func (b *Burst) walk(f *fields) {

@@ -18,6 +18,7 @@ type Book struct {
 	toldShares []wire.Share // the same, as of the last TakeShares
 	used       []wire.Used
 	bursts     []wire.Burst
+	forks      coflow.Forks
 	batches
 }
 
@@ -53,17 +54,23 @@ func (b *Book) TakeShares() (gains []wire.Share) {
 	return gains
 }
 
+// LearnForks says whose the tenants' numbers are from now on.
+func (b *Book) LearnForks(forks coflow.Forks) { b.forks = forks }
+
 // AddUsed counts bytes that an application has moved in a standing or an inferred coflow, or after its coflow's end.
 // No leader counts those.
 func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes) {
-	isSame := func(u wire.Used) bool { return u.Tenant == tenant && u.Application == application }
+	branch := b.forks.OfTenant(tenant)
+	isSame := func(u wire.Used) bool {
+		return u.Tenant == tenant && u.Branch == branch && u.Application == application
+	}
 	if len(b.used) >= maxApplications && !slices.ContainsFunc(b.used, isSame) {
 		application = ""
 	}
 	i := slices.IndexFunc(b.used, isSame)
 	if i < 0 {
 		i = len(b.used)
-		b.used = append(b.used, wire.Used{Tenant: tenant, Application: application})
+		b.used = append(b.used, wire.Used{Tenant: tenant, Application: application, Branch: branch})
 	}
 	b.used[i].Bytes += n
 	b.version++

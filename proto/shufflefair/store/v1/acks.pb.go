@@ -377,6 +377,7 @@ type UnsavedUse_Row struct {
 	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
 	Application   []byte                 `protobuf:"bytes,2,opt,name=application" json:"application,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
+	Branch        uint64                 `protobuf:"fixed64,4,opt,name=branch" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *UnsavedUse_Row) GetApplication() []byte {
 func (x *UnsavedUse_Row) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Row) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
 	}
 	return 0
 }
@@ -501,16 +509,17 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"AcksRecord\x124\n" +
 	"\x04acks\x18\x01 \x03(\v2 .shufflefair.store.v1.CoflowAcksR\x04acks\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\fR\x05marks\x122\n" +
-	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\xc6\x02\n" +
+	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\xde\x02\n" +
 	"\n" +
 	"UnsavedUse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12@\n" +
-	"\abatches\x18\x03 \x03(\v2&.shufflefair.store.v1.UnsavedUse.BatchR\abatches\x1aU\n" +
+	"\abatches\x18\x03 \x03(\v2&.shufflefair.store.v1.UnsavedUse.BatchR\abatches\x1am\n" +
 	"\x03Row\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12 \n" +
 	"\vapplication\x18\x02 \x01(\fR\vapplication\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x1ao\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06branch\x18\x04 \x01(\x06R\x06branch\x1ao\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x04R\x05agent\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x128\n" +
