@@ -47,4 +47,5 @@ func TestACoflowThatIsRegisteredAsSoonAsItsAgentsAreReadyCompletes(t *testing.T)
 	if ended, err := job.SealAndWait(ctx, cf.ID, client.Seal{Tunnels: true, Received: true}); ended.State != client.Complete {
 		t.Errorf("the coflow is %v: %v", ended.State, err)
 	}
+	eventually(t, "an exact count, which shows that it is behind the starts", func() bool { return !must(job.Get(ctx, cf.ID))(t).ServiceIsLowerBound })
 }

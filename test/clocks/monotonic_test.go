@@ -68,12 +68,17 @@ func (s *site) moveLeadership(to int) {
 	}
 }
 
-// wantEnd gives the word only if it wants the coflow complete, since nothing else may decide that.
+// wantEnd gives the word only if it wants the coflow complete, since nothing else may decide that. Those coflows are the ones
+// that are younger than every agent, and only their counts may become exact.
 func (s *site) wantEnd(cf client.Coflow, want client.State) {
 	s.Helper()
 	ended, err := s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Received: want == client.Complete})
 	if ended.State != want || want == client.Unverified && !strings.Contains(ended.Reason, verdict.NoWord) {
 		s.Errorf("the coflow is %v (%v), want %v", ended.State, err, want)
+	}
+	s.check(cluster.AwaitFinalCounts(s.ctx, s.job))
+	if shown := must(s.job.Get(s.ctx, cf.ID)); shown.ServiceIsLowerBound != (want == client.Unverified) {
+		s.Errorf("once later counts are exact, the coflow is %+v", shown)
 	}
 }
 

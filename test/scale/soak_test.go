@@ -156,9 +156,11 @@ var habits = map[string]func(*job) error{
 			if err != nil {
 				return err
 			}
-			_, err = io.Copy(io.Discard, conn)
-			s.AcceptBroken() // It does not check its answer.
-			return errors.Join(err, conn.CloseWrite(), conn.Close())
+			if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, payload) {
+				return errors.Join(errors.New("wrong bytes"), err, conn.Close())
+			}
+			s.ConfirmReceived()
+			return errors.Join(conn.CloseWrite(), conn.Close())
 		})
 		return err
 	},

@@ -48,3 +48,30 @@ func TestCoflowsFromBeforeALossOfHistoryAreRevived(t *testing.T) {
 		}
 	}
 }
+
+// While it is remembered, no count that it may have added to passes for exact.
+func TestARemovedHostIsRememberedWhileItsCoflowsAreUnfinished(t *testing.T) {
+	d := newDurable(t, Limits{})
+	expectAfter := func(c Configure, remembered bool) {
+		t.Helper()
+		c.Revision = d.Setup().Revision
+		d.expect(c, coflow.Unknown)
+		if told := d.cluster(); (len(told.Removals) == 1 && told.Removals[0].Host == 1) != remembered || (told.Names[1] == "h1") != remembered {
+			t.Fatalf("after %+v a planner is told of the removals %v, and the names %v", c, told.Removals, told.Names)
+		}
+	}
+	d.expect(Starts{{Host: 1, Incarnation: 1}}, coflow.Unknown)
+	served, quota := d.expect(Register{Name: "served"}, coflow.Active), delegate(t, d.Registry, Quota{Slots: 4})
+	expectAfter(Configure{RemoveHosts: []coflow.Host{1}}, true)
+	d.expect(Delegate{Release: []coflow.ID{quota.First}}, coflow.Unknown)
+	expectAfter(Configure{Hosts: []Host{{ID: 10, Name: "h1"}}}, true)
+	d.expect(Cancel{Coflow: served.ID}, coflow.Cancelled)
+	expectAfter(Configure{Hosts: []Host{{ID: 11, Name: "last"}}}, false)
+
+	d = newDurable(t, Limits{})
+	d.expect(Starts{{Host: 1, Incarnation: 1}}, coflow.Unknown)
+	quota = delegate(t, d.Registry, Quota{Slots: 4})
+	expectAfter(Configure{RemoveHosts: []coflow.Host{1}}, true) // A provisional ticket may have used it.
+	d.expect(Delegate{Release: []coflow.ID{quota.First}}, coflow.Unknown)
+	expectAfter(Configure{Hosts: []Host{{ID: 11, Name: "last"}}}, false)
+}

@@ -465,7 +465,7 @@ func TestADuplicatesAbortEndsNoRetryWhoseHostsAreCutOff(t *testing.T) {
 	abort := attempt(0, 1, wire.Failed, 2)
 	abort.Acks[0].Unproved = true
 	l.report(0, abort)
-	l.Seal(l.now, 1, sealOfTheRetry)
-	l.beat(2*readerPatience, 0)
+	l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1)}) // A named attempt would be awaited whatever the abort did.
+	l.beat(readerPatience-time.Second, 0)
 	l.want(coflow.Active, "")
 }
