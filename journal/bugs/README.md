@@ -769,6 +769,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [RG1: A retry after the completion is in no count](counts/a-late-retry-is-in-no-count.md)
 - 2027-01-09 [RG5, RG4: Finished coflows of streams keep their slots in an outage](counts/finished-streams-keep-their-slots.md)
 - 2027-01-09 [N110: A returning host's bytes were ignored](counts/a-returning-hosts-bytes-were-ignored.md)
+- 2027-01-09 [N113: A coflow whose hosts were cut off throughout is in no bill](counts/a-cut-off-coflow-is-in-no-bill.md)
 - 2027-01-09 [N111: A leader vouched for counts that still waited on their hosts](counts/a-leader-vouched-for-counts-that-waited.md)
 - 2027-01-09 [U29: Several wide tenants overloaded the leader for good](counts/wide-tenants-overloaded-the-leader-for-good.md)
 - 2027-01-09 [U12: An agent's restart lost the usage of unclaimed traffic](counts/a-restart-lost-unclaimed-usage.md)

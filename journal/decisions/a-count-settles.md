@@ -43,5 +43,5 @@ While a dead host is not removed, each failover leaves that moment's coflows uns
 
 ## What is left
 
-- A host that is cut off may run a retry, or a coflow that began after it left. If the count has settled by its return, and no leader still has the watermarks, it cannot tell whether its sender's were counted. It bills nothing, and the count is flagged.
+- A host that is cut off may run a retry, or a coflow that began after it left. If the count has settled by its return, and no leader still has the watermarks, it cannot tell whether its sender's were counted. It bills nothing, and the count is flagged. This is [N113](../bugs/counts/a-cut-off-coflow-is-in-no-bill.md).
 - A continuation that is registered before the rise inherits what was counted by then, since its ticket is signed at once.

@@ -4,7 +4,7 @@
 
 Status: current
 
-N30, N32, T346, U9 and the rest of RG1 each lack bytes that were delivered. [Six attempts](six-attempts-at-counts-and-numbers.md) failed to keep them. This entry proves that no design can, and that our answer is true. The proofs have yet to have a second reader.
+N30, N32, T346, U9 and the rest of RG1 each lack bytes that were delivered. [Six attempts](six-attempts-at-counts-and-numbers.md) failed to keep them. This entry proves that no design can, and that our answer is true. [A second reader](../measurements/a-second-reading-of-endings-and-counts.md) has checked the proofs.
 
 ## No design can count them
 
@@ -20,7 +20,7 @@ To escape that, a design must make B impossible, by holding its further bytes ba
 | RG1 | A host that is cut off runs a retry within itself after the count was called exact. | It runs none. | `progress`, for retries |
 
 In the first three, the only nodes that saw the bytes have lost that state. A third agent could keep a copy, but a cluster need have none that runs. In U9 the receiver has the same packets in both runs.
-RG1 differs: the host may return and tell. But until then the leader has the same state in both runs, so no count can be both exact soon after the end and final. **Exact therefore covers the bytes up to the moment that the count settled.**
+RG1 differs: the host may return and tell. But until then the leader has the same state in both runs, so no count can be both exact soon after the end and final. **Exact therefore covers what each host had moved by its last report before the count settled.** That includes all bytes from before the coflow's end.
 
 ## The answer is true
 

@@ -260,3 +260,46 @@ func TestARetryAfterACountHasSettledIsBilledOnce(t *testing.T) {
 		})
 	}
 }
+
+// Both hosts of a coflow are cut off from before its registration until after its job has given the word.
+func TestTheBytesOfACoflowThatBeganAfterItsHostsLeftReachTheLedger(t *testing.T) {
+	for name, failsOver := range map[string]bool{"under one leader": false, "under the next": true} {
+		t.Run(name, func(t *testing.T) {
+			if failsOver && testenv.ExpectedToFail(t, testenv.Bug{ID: "N113", Symptom: "the ledger has 0 bytes"}) {
+				return
+			}
+			c := &crowd{testNet: newTestNet(t, 2)}
+			c.elect()
+			c.lead(time.Second, 0, 0)
+			c.leadNobody(10 * time.Second)
+			c.leader.Admit(c.now, plan.Admission{Ticket: ticket, Turnover: c.turnover})
+			c.open(0)
+			c.write()
+			c.leadNobody(5 * time.Second)
+			c.finish(c.flows)
+			c.leader.End(ticket.Coflow, coflow.Complete)
+			c.leadNobody(5 * time.Second)
+			if failsOver {
+				c.inheritEnded()
+			}
+			c.lead(5*time.Second, 0, 0)
+			if got, want := c.saved.Service()+c.billed, coflow.Bytes(crowdFlows*crowdBytes); got != want || len(c.hosts[1].finished) != crowdFlows {
+				t.Errorf("%d flows have arrived, and the ledger has %d bytes of %d", len(c.hosts[1].finished), got, want)
+			}
+		})
+	}
+}
+
+// leadNobody is like lead, while no report or lease gets through.
+func (c *crowd) leadNobody(span time.Duration) {
+	for end := c.now + span; c.now < end; c.run(10 * ms) {
+		c.leader.Plan(c.now, func(*wire.Lease) {})
+		for _, p := range c.leader.Checkpoint() {
+			c.saved.Merge(p)
+		}
+		c.leader.Saved(c.now, c.leader.LastCheckpoint())
+	}
+	for _, a := range c.hosts {
+		a.reports = nil
+	}
+}
