@@ -75,7 +75,7 @@ type rig struct {
 
 func start(t *testing.T, version string, o cluster.Options, conf Conf) rig {
 	leave := enter(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute+*havocFor)
 	t.Cleanup(cancel)
 	o.Tenants = []config.Tenant{{Name: tenant, Weight: 1}, {Name: "hog", Weight: 1}}
 	var err error
