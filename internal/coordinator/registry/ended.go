@@ -42,7 +42,7 @@ func (r *Registry) amendEnded(id coflow.ID, change func(record) record) {
 		is := change(was)
 		ended.replace(at.serial, was.Name, &is)
 		if c := r.unsettled[id]; c != nil {
-			c.Coflow = is.Coflow
+			c.Coflow, c.charged = is.Coflow, nil // Its name may have changed.
 		}
 	}
 }

@@ -88,3 +88,25 @@ func TestACountThatIsOutrunCeasesToBeExact(t *testing.T) {
 		}
 	}
 }
+
+// An adopted coflow ends before its redemption, and its record goes before its last bytes come. Members must agree on their row.
+func TestLateBytesOfACoflowThatWasRenamedGoToItsApplication(t *testing.T) {
+	r := newCurrentCluster(t)
+	id := delegate(t, r, Quota{Slots: 4}).First
+	apply(t, r, 0, Use{{Bytes: 1}}) // The row of adopted coflows outlasts the renaming.
+	apply(t, r, 0, Redeem{ID: id, Arrival: 1})
+	apply(t, r, 0, marked(id, 0, 30))
+	apply(t, r, 0, Cancel{Coflow: id})
+	apply(t, r, 0, Redeem{ID: id, Name: "app/run"})
+	apply(t, r, day/2, Expire{})
+	restored, err := Restore(r.Snapshot().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for member, r := range []*Registry{r, restored} {
+		apply(t, r, day/2, marked(id, 1, 5))
+		if got, want := usageOf(r, Caller{Admin: true}), []Usage{{0, "t0", "", 1}, {0, "t0", "app", 35}}; !slices.Equal(got, want) {
+			t.Errorf("member %d has the ledger %v, want %v", member, got, want)
+		}
+	}
+}
