@@ -11,6 +11,7 @@ The reader's own mends below have had no further reader.
 | --- | --- | --- |
 | A lost tenant's unreported bytes were billed to a new tenant with its number (the rest of D60). | `TestALostTenantsBytesAreBilledToNoOther` | mended |
 | A deposed leader could hide that a member had restarted, so a count could be shown short. | `TestADeposedLeaderGivesARestartedMemberNoMemory`, of the rule alone | mended |
+| Members could bill an adopted coflow's late bytes to different applications, by whether they had restarted from a snapshot. | `TestLateBytesOfACoflowThatWasRenamedGoToItsApplication` | mended |
 | [A coflow whose hosts were cut off throughout is in no bill](../bugs/counts/a-cut-off-coflow-is-in-no-bill.md) after a failover (N113). | a marked test | open |
 
 It found no ending that changes, no count that is too high, no lost stored value, and no wait or structure without a bound.
@@ -56,6 +57,9 @@ With one condition of `takeOlderSeal` removed, 1,761 logs differed. Checkpoints,
 | The soak's `tunnel` | It accepted breaks, and checked no byte. | It compares the bytes, and then gives the word. |
 | `returnAfterAFailover` | The next leader had come to get the watermarks, which it does not always have. | The marked test of N113. |
 
+**Weaker, and not mended:** `TestAWideShareInPlaceWhoseCreditQueues` passed in 9e688bcb. Its seed, 3320114, is now marked as T91, beside a copy that lacks one fault. That copy is another test, and does not stand for it.
+The mark named only `progress`, and matched any further breach. The run also breaks `tenant_share`, by 1.09 s against a limit of 1. The mark now names exactly those two.
+
 **Looser, but only as far as the rules demand:**
 
 - A seal with no word no longer waits for silent hosts, and the word waits for a still connection for 5 s. This covers the planner's tests of cut-off hosts, of a dead agent's late report and of a new leader's exits.
@@ -68,5 +72,5 @@ With one condition of `takeOlderSeal` removed, 1,761 logs differed. Checkpoints,
 
 **Gone rightly, with their mechanisms:** the tests of hosts' answers, fences, entrances' commits, held retries, hosts as witnesses, former numbers and mixed releases. D60's marked test asked equal inputs for different outputs.
 
-**As strict or stricter:** the rest. No seed or limit of the simulator has changed, and C160's marks are gone. Every test that expects a refused connection uses a ticket that could open one, or demands another refusal by its text.
+**As strict or stricter:** the rest. No other seed or limit of the simulator has changed, and C160's marks are gone. Every test that expects a refused connection uses a ticket that could open one, or demands another refusal by its text.
 The stored samples skip only fields of the hosts' proofs. `TestAReleasesBackupRestoresWhole` demands `complete` again, `TestASilentHostHoldsUpOnlyTheCountsThatItMayHave` forbids short counts, and the marks of OJ3 and RG1 have become checks of the count and the bill.
