@@ -57,4 +57,6 @@ All had four cores of a machine that other work overloaded, and 70 s of faults a
 | A running count is up to 1.45 s old. | The outside audit holds every answer to the promise, failover or not. We traced only seed 2's, where the leader was starved. |
 | A count is withheld with every host heard. | **The check was wrong.** Restarted members took up to 4.5 s to lead, and it went by the fault's end. It now takes each term's start from the logs. |
 
-No run lacked bytes that nobody can know, so the loss of that excuse has cost nothing yet.
+None of these runs lacked bytes that nobody can know. Seed 7585032 of `torture --scale 250` does: one host of a flow is wiped and the other rewound, in an outage of 67 s. It fails, and we left it so, since the promise's text makes no exception.
+
+The black-box audit passes in its short form, and with the adversarial tunnels.
