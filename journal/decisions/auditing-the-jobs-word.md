@@ -40,7 +40,7 @@ One check had to give way. The word can complete a coflow before any host has to
 
 ## Runs
 
-All had four cores of a machine that other work overloaded, and 70 s of faults at 50 or 100 Mbps. Programs waited for a core for 12 to 44% of the time, where the audit wants 2%. So these runs are evidence for data, endings and the registry, and little for rates.
+All had four cores of a machine that other work overloaded, and 70 s of faults at 50 or 100 Mbps. Programs waited for a core for 10 to 44% of the time, where the audit wants 2%. So these runs are evidence for data, endings and the registry, and little for rates.
 
 | outside audit | jobs | result |
 | --- | --- | --- |
@@ -48,7 +48,8 @@ All had four cores of a machine that other work overloaded, and 70 s of faults a
 | seed 2 | all | Three counts were up to 1.34 s old, with no failover near, while look-ups took up to a second. |
 | seeds 4 and 6 in place, and 7 | all | No wrong byte, ending or registration. They fail on what follows. |
 | seeds 4 and 8 in place, and 10 with old disks | a fifth | pass |
-| seed 6 in place, and 7 | a fifth | They fail on what follows. |
+| seed 6 in place, and 7 | a fifth | They fail on what follows. With the check mended, and less other work on their cores, both pass. |
+| seed 4 in place, then | all | One agent started late. Two coflows that the word completed showed a flagged 0 at that moment, though 32 bytes had been read 1.2 s before. No failover followed, and their counts became whole. |
 
 | failure | what the records show |
 | --- | --- |
@@ -59,4 +60,4 @@ All had four cores of a machine that other work overloaded, and 70 s of faults a
 
 None of these runs lacked bytes that nobody can know. Seed 7585032 of `torture --scale 250` does: one host of a flow is wiped and the other rewound, in an outage of 67 s. It fails, and we left it so, since the promise's text makes no exception.
 
-The black-box audit passes in its short form, and with the adversarial tunnels.
+The black-box audit passes in its short and long forms, and with the adversarial tunnels.

@@ -31,4 +31,6 @@ An agent that is about 40 ms late gives 1.2 in this way. That fits the first run
 | date a byte no later than its arrival | The receiver's times are as late when both agents are. |
 | **trace such bytes as undated** | A window that passes the limit only with them is undecided, so the run is void. TCP's counters still judge the same window, and excuse nothing. |
 
+Four more runs with pauses of up to 150 ms then held `port_capacity`. That says little, since only one of three had broken it before.
+
 **Tests.** `TestBytesWhoseDeparturesAreForgottenAreNotDated` in `host`. In `audit`, the same burst is a breach if it is dated, and makes the run void if not.
