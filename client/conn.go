@@ -19,7 +19,8 @@ import (
 // so with SetLinger(0). The methods of a tls.Conn on top of it only write TLS's closing message, so call this CloseWrite too.
 //
 // A server that fails closes like one that has finished. So a job that reads to the end of a server's stream must check what
-// it got, and call Scope.ConfirmReceived.
+// it got, and call Scope.ConfirmReceived. Without that call the coflow is also Unverified if the job may have come to TLS's
+// closing message, or has left an answer for the block to discard.
 //
 // A connection whose write outlasts the job by a second is reset. An io.Copy counts as one write, so a proxy must call
 // CloseWrite before it stops its copy. Scope.DialContext says how a library's connections end.
@@ -41,11 +42,14 @@ type Conn struct {
 	reading    bool  // The last read has not returned, or was cut off by the connection's close.
 	readFailed bool  // It has timed out or met a reset, and nothing has been written since.
 	framed     bool  // It began as TLS or HTTP/2 do, which send messages of their own at any time.
-	alertOnly  bool  // All that is unanswered is one record that looks like TLS's closing message.
+	sentAlert  bool  // The last write was one record that looks like TLS's closing message.
+	alertOnly  bool  // Nothing else is unanswered.
 	abortive   bool  // The job has asked for a reset, with SetLinger(0).
 	wasReset   bool  // by its peer
 	whyReset   error // by this end
 	discarded  int64 // So many of the server's bytes have been dropped.
+
+	records *recordScanner // of the server's stream, if this end has begun as TLS does
 
 	discarding sync.Mutex // held until discarded is up to date
 
@@ -101,6 +105,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if n > 0 {
 			c.reads, c.unanswered = c.reads+1, 0
 		}
+		// A reader of TLS stops at the closing message, short of TCP's end. One that answers a library's own cuts nothing short.
+		if c.records != nil && c.records.passesAlert(p[:n]) && !(c.library && c.sentAlert) {
+			c.scope.unsure.Store(true)
+		}
 	})
 	return n, err
 }
@@ -121,8 +129,12 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	own := false // It is no part of a request.
 	c.locked(func() {
+		if c.reads == 0 && c.records == nil && c.stream == empty && isHandshake(p) {
+			c.records = new(recordScanner)
+		}
 		c.framed = c.framed || c.stream == empty && (isHandshake(p) || c.library && bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")))
-		c.alertOnly = c.framed && c.unanswered == 0 && mayBeAlert(p)
+		c.sentAlert = c.framed && mayBeAlert(p)
+		c.alertOnly = c.sentAlert && c.unanswered == 0
 		own = c.framed && (isHandshake(p) || c.alertOnly)
 	})
 	n, err := c.watch(own, func() (int64, error) {
@@ -132,25 +144,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return int(n), err
 }
 
-// isHandshake reports whether p begins as the records do with which a client of TLS shakes hands.
-func isHandshake(p []byte) bool {
-	const changeCipher, handshake = 20, 22
-	return len(p) > 1 && (p[0] == changeCipher || p[0] == handshake) && p[1] == 3
-}
-
-// mayBeAlert reports whether p looks like a TLS record that holds an alert. In TLS 1.3, two bytes of data look the same.
-func mayBeAlert(p []byte) bool {
-	const header = 5
-	if len(p) <= header || p[1] != 3 || p[3] != 0 || int(p[4]) != len(p)-header {
-		return false
-	}
-	const alert, data, sealedAlert = 21, 23, 19
-	return p[0] == alert || p[0] == data && p[4] == sealedAlert
-}
-
 // ReadFrom is as in TCP. The whole copy counts as one write.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
-	c.locked(func() { c.alertOnly = false })
+	c.locked(func() { c.sentAlert, c.alertOnly = false, false })
 	return c.watch(false, func() (int64, error) { return c.TCPConn.ReadFrom(r) })
 }
 

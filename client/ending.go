@@ -257,6 +257,12 @@ func (c *Conn) isResetByPeer() bool {
 	return c.wasReset
 }
 
+// hasDiscardedAnswer reports whether the block has dropped more than a protocol's goodbye, or the handshake of a library's
+// spare connection. It needs the lock.
+func (c *Conn) hasDiscardedAnswer() bool {
+	return c.discarded > 0 && !(c.framed && (c.discarded <= maxControl || c.library && c.stream == empty))
+}
+
 // judge tells the Scope how the connection has ended, given the agent's verdict.
 func (c *Conn) judge(broken error) {
 	if broken == nil { // All has been read, but perhaps by discard.
@@ -267,10 +273,13 @@ func (c *Conn) judge(broken error) {
 	why, alertOnly := c.whyReset, c.library && c.alertOnly && !c.readFailed
 	wanted := c.reading || c.reads > 0 && c.unanswered == 0 // The job has asked for an answer, or has begun on one.
 	stolen := wanted && c.discarded > 0 && !((c.library || c.framed) && c.discarded <= maxTrailer)
+	unread := c.hasDiscardedAnswer()
 	c.mu.Unlock()
 	switch {
 	case broken == nil && stolen:
 		_ = c.scope.failHere(c, errors.New("part of its answer was unread when the job returned: read all of it, and wait for any goroutine that does"), false)
+	case broken == nil && unread:
+		c.scope.unsure.Store(true)
 	case broken == nil:
 	case why != nil:
 		c.scope.fail(c.server, fmt.Errorf("%w (%w)", broken, why))

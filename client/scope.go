@@ -49,9 +49,9 @@ func UntilDelivered() CoflowOption {
 //
 // The job ends each connection with CloseWrite: see Conn. When it returns nil and no connection is known to have broken, Coflow
 // discards any answers that the job has not begun to read, and waits until the servers have closed. Then it seals the coflow, and
-// waits for its end. The seal gives the receivers' word if the agents saw every byte read and the job has read no server's
-// end, or else only after ConfirmReceived. If job fails, a connection breaks or ctx ends, Coflow resets the open sockets and
-// cancels the coflow, also one that is still queued.
+// waits for its end. The seal gives the receivers' word if the agents saw every byte read, no answer was discarded and the
+// job has read no server's end, or else only after ConfirmReceived. If job fails, a connection breaks or ctx ends, Coflow
+// resets the open sockets and cancels the coflow, also one that is still queued.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
 	if err != nil {
@@ -137,10 +137,10 @@ type Scope struct {
 	dials    sync.WaitGroup
 	watchers sync.WaitGroup // one for each connection, until the agent has said how it ended
 
-	acceptBroken  atomic.Bool
-	received      atomic.Bool
-	libraryHadEnd atomic.Bool // A library has read a server's end.
-	alertBroke    atomic.Bool // A library's connection has broken with only TLS's closing message unanswered.
+	acceptBroken atomic.Bool
+	received     atomic.Bool
+	unsure       atomic.Bool // Something has happened that sound jobs and failed ones both do. It costs the word, and no more.
+	alertBroke   atomic.Bool // A library's connection has broken with only TLS's closing message unanswered.
 
 	mu       sync.Mutex
 	open     map[*Conn]struct{} // those that the job has not closed
@@ -177,7 +177,7 @@ func (s *Scope) failHere(conn *Conn, why error, unnoticed bool) error {
 // noteServersEnd withholds the receivers' word, since only the job can tell a whole answer from one that was cut short.
 func (s *Scope) noteServersEnd(conn *Conn) {
 	if conn.library {
-		s.libraryHadEnd.Store(true)
+		s.unsure.Store(true)
 		return
 	}
 	s.mu.Lock()
@@ -206,11 +206,11 @@ func (s *Scope) giveWord(seal *Seal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seal.AcceptBroken = s.acceptBroken.Load() || s.alertBroke.Load()
-	seal.Received = s.received.Load() || s.failure == nil && s.hadEnd == "" && !s.doubtsLibrary()
+	seal.Received = s.received.Load() || s.failure == nil && s.hadEnd == "" && !s.hasDoubt()
 	return s.unexcused()
 }
 
-func (s *Scope) doubtsLibrary() bool { return s.libraryHadEnd.Load() || s.alertBroke.Load() }
+func (s *Scope) hasDoubt() bool { return s.unsure.Load() || s.alertBroke.Load() }
 
 // unexcused is called with the lock held.
 func (s *Scope) unexcused() error {
@@ -233,7 +233,7 @@ func (s *Scope) explainUnverified(cf Coflow) error {
 	case s.hadEnd != "":
 		return fmt.Errorf("the answer from %s may be cut short, since a server that fails closes like one that has finished: "+
 			"check the answer, and call ConfirmReceived: %w", s.hadEnd, &EndedError{cf})
-	case s.doubtsLibrary(), cf.Succeeded():
+	case s.hasDoubt(), cf.Succeeded():
 		return nil
 	}
 	return &EndedError{cf}

@@ -69,7 +69,8 @@ class Client:
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
         `until="delivered"` lets such a block end with no coordinator too, if it has its receivers' word. The agent then goes on
-        with the seal, which is not acknowledged, and `state` is `delivered`.
+        with the seal, which is not acknowledged, and `state` is `delivered`. Without `provisional`, reading the coflow's `id`
+        or `name` in the block takes that back, since others may then share it.
         """
         # `provisional` lets a block start during an outage. It is off because a name may be shared. Turn it on wherever
         # none is. See journal/decisions/homes.md.
@@ -90,7 +91,7 @@ class Client:
         try:
             yield coflow
             if os.getpid() == owner:
-                coflow._finish(Deadline(timeout), until if provisional else "complete")
+                coflow._finish(Deadline(timeout), "complete" if not provisional or (unasked and coflow._was_identified) else until)
         except BaseException as error:
             if os.getpid() == owner:
                 coflow._cancel(error, timeout)
@@ -155,6 +156,7 @@ class Coflow:
         self._watcher: threading.Thread | None = None
         self._unsure = False  # Something has happened that sound jobs and failed ones both do. It costs the word, and no more.
         self._had_end = ""  # a server whose end the job may have read
+        self._was_identified = False  # The job has read its name or ID, with which another caller may have joined.
         self._acknowledge: Callable[[], None] | None = None
         self._accept_broken = False
         self._received = False
@@ -170,6 +172,7 @@ class Coflow:
         return self._identity()[1]
 
     def _identity(self) -> tuple[int, str]:
+        self._was_identified = True
         acknowledge = self._acknowledge
         if acknowledge and not self._ended.is_set():
             acknowledge()

@@ -55,12 +55,15 @@ func (b *testbed) forwardCommand(host, name string, rest ...string) commandRun {
 // line returns the next that the command prints.
 func (r commandRun) line() string { return strings.TrimSpace(must(r.output.ReadString('\n'))) }
 
+// said returns what forward has written to its standard error so far.
+func (r commandRun) said() string { return string(must(os.ReadFile(r.notes))) }
+
 // expect ends the command's input, and wants an exit code and the coflow's end.
 func (r commandRun) expect(code int, state client.State, words string) {
 	r.Helper()
 	r.input.Close()
 	exit := <-r.exit
-	notes, cf := string(must(os.ReadFile(r.notes))), r.coflow
+	notes, cf := r.said(), r.coflow
 	if r.name != "" {
 		cf = must(r.job.Find(r.ctx, "", r.name))
 	}

@@ -42,8 +42,9 @@ command with SIGTERM, and counts as a failure.
 Without one, forward prints the address, reports every connection, and seals the coflow when interrupted. Connections that
 are open run to their end. Nobody has given the word, so the coflow ends unverified at best.
 
-If a connection has broken, the coflow fails and forward exits 1, unless it has --accept-broken. With --ticket-file it joins
-a coflow that someone else will seal, who may say --received once every forward's command has succeeded.`,
+If a connection has broken, the coflow fails and forward exits 1, unless it has --accept-broken. It also exits 1 if its agent
+restarts under a COMMAND, since that may break one unseen. With --ticket-file it joins a coflow that someone else will seal,
+who may say --received once every forward's command has succeeded.`,
 		Example: `  shufflefair forward h1:8080 -- curl -fO http://{address}/big.tar
   shufflefair forward h1:8080 --listen 9000 &`,
 		Args: argsAndCommand(cobra.ExactArgs(1)),
@@ -334,7 +335,7 @@ func (f *forwarder) follow(ctx, wanted context.Context, t *tunnel.Tunnel, notes 
 		if err != nil {
 			lost = err != io.EOF && failure == nil && ctx.Err() == nil
 			if lost || err != io.EOF && f.request.Linger {
-				f.seen.loseAgent(ctx.Err() != nil)
+				f.seen.loseAgent()
 			}
 			return lost, failure
 		}
@@ -367,10 +368,10 @@ func (c *connectionTally) note(event tunnel.Event) {
 	c.missed = c.missed || event.Missed > 0
 }
 
-// loseAgent notes that the open connections have been reset. So has any that was waiting in the port, of which a command
-// that has already left knows nothing.
-func (c *connectionTally) loseAgent(afterCommand bool) {
-	*c = connectionTally{broken: c.broken + max(c.open, 0), missed: c.missed || afterCommand}
+// loseAgent notes that the open connections have been reset. So has any that was waiting in the port, of which no event
+// tells, and of which a program that has only written knows nothing.
+func (c *connectionTally) loseAgent() {
+	*c = connectionTally{broken: c.broken + max(c.open, 0), missed: true}
 }
 
 func (f *forwarder) caller() tunnel.Caller {
