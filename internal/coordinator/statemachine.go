@@ -217,7 +217,7 @@ func (m *stateMachine) observe(o observer) {
 }
 
 func (m *stateMachine) stateOf(id coflow.ID) (s coflow.State) {
-	m.read(func(r *registry.Registry) { s = r.StateOf(id) })
+	m.read(func(r *registry.Registry) { s = r.StateForHosts(id) })
 	return s
 }
 

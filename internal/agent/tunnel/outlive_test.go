@@ -1,15 +1,19 @@
 package tunnel_test
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // Neither complete nor unverified cuts off a connection. It stays scheduled, and its tenant pays for it.
@@ -100,4 +104,29 @@ func TestAPooledConnectionGoesOnAfterItsCoflowHasFinished(t *testing.T) {
 		b.order(tunnel.OpMove, 1, b.coflow)
 		b.expectGoesOn(near, far, 2)
 	})
+}
+
+// No host hears of the ending until the leader has forgotten which it was.
+func TestATunnelGoesOnThoughItsFinishedCoflowIsForgottenUnheard(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	mendNear, mendFar := must(b.Inject(b.ctx, fault.CutAgent, 0)), must(b.Inject(b.ctx, fault.CutAgent, 1))
+	entrance := b.open(b.request())
+	near, far := b.connect(entrance, b.listen(allowedPort))
+	b.finish()
+	must(b.Admin.Admin().UpdateSettings(b.ctx, &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{RetainFor: durationpb.New(time.Second)}}))
+	b.await("the coflow was forgotten", func() bool {
+		_, err := b.job.Get(b.ctx, b.coflow.ID)
+		return errors.Is(err, client.ErrNotFound)
+	})
+	b.check(must(b.Inject(b.ctx, fault.KillCoordinators, 0))()) // The next leader has only the log.
+	b.check(errors.Join(mendNear(), mendFar()))
+	b.awaitEndHeard()
+	if _, err := near.Write([]byte{1}); err != nil {
+		t.Fatal("the ending has cut the connection off:", err)
+	}
+	if _, err := far.Read(make([]byte, 1)); err != nil {
+		t.Fatal("the ending has cut the connection off:", err)
+	}
+	b.finishWell(entrance, near, far)
 }

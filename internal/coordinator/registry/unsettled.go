@@ -27,6 +27,15 @@ func (r *Registry) keepUnsettled(c *record, was *liveState) {
 // IsSettled reports whether no host that was in contact during an ended coflow can still add to its count.
 func (r *Registry) IsSettled(id coflow.ID) bool { return r.live[id] == nil && r.unsettled[id] == nil }
 
+// StateForHosts is StateOf, but still knows the ending of a coflow that is forgotten and unsettled. A host that was away must
+// learn whether its flows may go on.
+func (r *Registry) StateForHosts(id coflow.ID) coflow.State {
+	if c := r.unsettled[id]; c != nil {
+		return c.State
+	}
+	return r.StateOf(id)
+}
+
 // Rising yields the caller's coflows that are active or unsettled.
 func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
 	return func(yield func(Coflow) bool) {
