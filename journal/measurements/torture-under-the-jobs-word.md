@@ -2,8 +2,49 @@
 
 2027-01-09
 
-All runs are simulated, by `shufflefair torture --scale 250 --seed SEED`, and each seed was played once on each build.
+All runs are simulated, by `shufflefair torture --scale 250 --seed SEED`. Before [seals named their attempts](../decisions/a-seal-names-its-attempts.md), 64 of 150 fresh seeds failed by streams. Now 5 of 300 do, and none for a stall.
+No run lost, repeated or reordered a byte, or showed a wrong ending. A seed takes about 30 s of a crowded core, and a few take five minutes.
 
-## How long a seed takes
+## The runs
 
-Twenty seeds by streams took 2 to 42 s of one crowded core each, and 20 s on average.
+Each range stands for five families of seeds. With 585000 they begin at 585000, 1585000, 3585000, 7585000 and 15850000.
+
+| commit | transport | from | seeds | failed |
+| --- | --- | --- | --- | --- |
+| `e6357bbc` | streams | 585000 | 300 | 3585053, 7585032, 15850002, 15850017, 15850047 |
+| `e6357bbc` | in place | 586000 | 168, of 300 planned | 1586005, 1586018, 7586009, 7586016, 7586023, 15860006 |
+| `b162d34d` and `5bfe2c6f` | streams | 584000 | 64 | none |
+| `fd919626` | in place | 583000 | 33 | 583004, 1583000, 7583002, 7583003 |
+| just before `fd919626` | streams | 582000 | 42 | 7582000 |
+
+Two earlier batches ran before the audit knew the new endings, and say nothing. By streams 15 of 20 seeds failed, and in place all 11.
+
+## What was mended
+
+| seeds | what showed | cause |
+| --- | --- | --- |
+| 7582000, 583004, 1583000, 7583003 | A count passed for exact while a connection of its unverified coflow ran on. | An ending no longer cuts connections off, and hosts did not yet count what followed it. All four pass since [they do](../decisions/a-count-rises-after-the-end.md). |
+| 7583002 | A count lacked one segment. | The simulator's agent did not look at its kernel when a connection broke during its pause. The real one does. |
+| 7585032, in part | A count lacked two whole flows for good. | After a failover a sender delays its acknowledgements by 0.5 s. The job's word ended the coflow sooner, and the receiver had lost its disk. They now go out at the end. Two small scenarios did not show it, so the test is of the host alone. |
+
+## What still fails
+
+| seeds | promise | what is known |
+| --- | --- | --- |
+| 7585032 | `service_rollback` | In an outage of 67 s, both hosts of some flows lost their records, by a wipe and a rewind or a reboot (N30). Of four coflows that we looked at, two lack exactly such a flow, and the other two have such flows. |
+| 1586018, in place | `service_rollback` | RY1. A connection outlives its coflow, whose count has settled. The next leader counts it no further, so the flagged count lacks bytes from after the end. |
+| 15850002, 15850017, 15850047 | `tenant_share` | Undeclared uplinks at 10:1 (G83). Each passes with its racks declared. |
+| 3585053 | `tenant_share`, by 2.8 s | RY2. Flows to a frozen agent time out, and one that is retried across a declared uplink gets a third of its share for 5 s. Both ports have reserved its bytes, and it waits for credit among its receiver's overdue flows. Why those are served late is not traced. |
+| 1586005, in place | `floor`, by 8% | RY3. It is one window on the sender's port, with no leader and while the receiver's agent is down. The grants in it are not traced. |
+| 7586009, in place | `progress`, 1.007 s | The port is cut to 2.5 Mbps and has no leader, as in T91. Not traced further. |
+| 7586016, 7586023, in place | `progress`, 1.6 and 1.5 s | A slice of 40% on a declared uplink of 10 Mbps or less, like RT1. Not traced further. |
+| 15860006, in place | `tenant_share` by 21 s, and `progress` | A slice of 40% behind undeclared uplinks, like G83. Not traced further. |
+
+## A seed that used to pass
+
+Seed 3320114 in place held `progress` with 0.93 s, and now stalls for 2.9 s. Its coflows used to wait for two hosts that are cut off for 11 minutes, and the run took 729 s. They now end, and it takes 235 s.
+When host 0 is cut to 2.5 Mbps it has 287 coflows, over twice what such a port can serve (T91). The seed is marked, and must pass without that one fault.
+
+## The headline figures
+
+Naming attempts and vouching moved none, since those runs have streams and no faults. One row moved when coflows that outlive their ends came to cost a row in a report: `crowded` has a p99 slowdown of 4.31 for 4.38, and a mean CCT of 234 ms for 227.
