@@ -69,6 +69,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [One rule for completion](decisions/one-rule-for-completion.md): **superseded**
 - 2027-01-08 [What only the job knows](decisions/what-only-the-job-knows.md): **superseded**
 - 2027-01-09 [How a client knows that it speaks to the agent](decisions/knowing-the-agent.md)
+- 2027-01-09 [An agent that cannot check a port opens none](decisions/an-agent-without-capabilities.md)
 - 2027-01-09 [A Python block does not guess](decisions/a-python-block-does-not-guess.md)
 - 2027-01-08 [No switch for a right answer](decisions/no-switch-for-a-right-answer.md)
 - 2027-01-08 [How a client tells a clean end from a broken one, and when it gives its word](decisions/when-a-client-gives-its-word.md): **superseded**

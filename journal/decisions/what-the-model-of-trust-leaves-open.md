@@ -34,4 +34,4 @@ In place, the bytes are the program's own TCP, and as readable as they are witho
 - U29. Calls now [wait for the leader to catch up](calls-wait-for-the-process.md), however many tenants make them. The reports of several tenants' wide coflows can still overload it. That has no test, since one would need more cores than the leader has.
 - U26. We had held a JWT's standing ticket harmless. But after `issuer remove` its holder is no tenant, and took part of one's share for 14 days. [That is mended](../bugs/security/a-jwts-standing-ticket-outlived-its-issuer.md).
 - U27. We had held a join token's holder to be root. But that token is meant to give only a free name, and a second host at an existing address stops all tunnels to it. [That is mended for the default port](../bugs/security/a-second-host-stopped-a-machines-tunnels.md).
-- T47. We had held that [no fix is possible](../bugs/endings/a-reset-writer-was-taken-for-a-stranger.md). But an agent without its capabilities could refuse to open ports unless it is told that its host has one user. That is untried. There is no marked test, since the outcome depends on the kernel.
+- T47. We had held that [no fix is possible](../bugs/endings/a-reset-writer-was-taken-for-a-stranger.md). But an agent without its capabilities could refuse to open ports unless it is told that its host has one user. [It now does](an-agent-without-capabilities.md).

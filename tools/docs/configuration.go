@@ -29,6 +29,7 @@ var meanings = map[string]string{
 	"tunnel_ports":       "The TCP ports on a host that [tunnels](../tunnels.md) and connections in place may reach, such as `['7337', '40000-40100']`.",
 	"dscp":               "Two code points, such as `[10, 8]`, that mark the packets of medium and of large coflows for [switches](../operations.md#racks).",
 	"max_tunnels":        "How many tunnel ports, outgoing connections and incoming connections one tenant may have on a host. Each limit is 8,192 if this is unset.",
+	"single_user":        "Whether the host has no user who is distrusted. An agent without `CAP_NET_ADMIN` [may need this](../tunnels.md#for-the-operator) to open tunnels.",
 	"admin_token_hashes": "The hashes of the administrators' tokens. Only a new cluster reads them.",
 
 	"paths":             "These say where a node keeps its files. A relative path starts from the configuration file's directory.",

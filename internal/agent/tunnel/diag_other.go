@@ -31,6 +31,9 @@ func (*socket) writtenSoFar() uint64 { return 0 }
 
 func dropSegments(syscall.RawConn, tcpFlags) error { return nil }
 
+// MayFilter is true, since no port checks users here.
+func MayFilter() bool { return true }
+
 func mayLackItsStart(*net.TCPConn) bool { return false }
 
 func hasDropped(*net.TCPConn) bool { return false }

@@ -21,6 +21,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/doctor"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -130,7 +131,7 @@ func TestTheDoctorSaysWhetherPortsAreGuarded(t *testing.T) {
 
 func TestTheDeployedAgentCarriesAProgramThatClosesAtOnce(t *testing.T) {
 	if !ranAsDeployed(t) {
-		closeAtOnce(t, false)
+		closeAtOnce(newTestbed(t))
 	}
 }
 
@@ -270,22 +271,52 @@ func TestAnAgentNeedsNoCapabilityForTunnelsAndPools(t *testing.T) {
 	b.park(1, b.coflow)
 }
 
-// T47. On some kernels such an agent cannot tell whose the connection was. It must then neither carry it nor overlook it.
-func TestAnAgentWithNoCapabilityCarriesOrFailsAProgramThatClosesAtOnce(t *testing.T) {
+// T47. A cluster on one machine says that its hosts have a single user.
+func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
 	t.Parallel()
 	if !ranWithoutCapabilities(t) {
-		closeAtOnce(t, true)
+		closeAtOnce(newTestbed(t))
 	}
 }
 
-func TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce(t *testing.T) {
-	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T47", Symptom: "it was refused", Parallel: true}) && !ranWithoutCapabilities(t) {
-		closeAtOnce(t, false)
+// T47. Older kernels let any agent hold back a close. On the others, the job is told before it can write anything.
+func TestAnAgentWithNoCapabilityOpensNoPortThatItCannotCheck(t *testing.T) {
+	t.Parallel()
+	if ranWithoutCapabilities(t) {
+		return
 	}
+	b := startTestbed(t, 0, false, func(c *config.Cluster) { c.SingleUser = config.Default("").SingleUser })
+	if tunnel.MayFilter() {
+		closeAtOnce(b)
+		return
+	}
+	expectRemedy := func(what string, e *tunnel.Error) {
+		if e.Code != tunnel.BadRequest || !strings.Contains(e.Message, "CAP_NET_ADMIN") || !strings.Contains(e.Message, "single_user") {
+			t.Errorf("%s gave %v", what, e)
+		}
+	}
+	if _, err := tunnel.Open(b.ctx, b.api(), b.request()); err == nil {
+		t.Error("a port was opened")
+	} else {
+		expectRemedy("a tunnel", tunnel.WithCode(err))
+	}
+	target, pool := b.listen(allowedPort), must(tunnel.OpenPool(b.ctx, b.api()))
+	defer pool.Close()
+	b.check(pool.Send(tunnel.Order{Op: tunnel.OpOpen, ID: 1, Ticket: b.coflow.Ticket, Host: "h1", Port: allowedPort}))
+	answer := must(pool.Next())
+	expectRemedy("a pool", &answer.Error)
+	b.own(must(target.Accept())) // The pool had dialled first.
+
+	b.coflow = must(b.job.Register(b.ctx, client.Registration{Entrances: []string{"h0"}}))
+	forAll := b.request()
+	forAll.AnyUser = true
+	entrance := b.open(forAll)
+	near, far := b.connect(entrance, target)
+	b.finishWell(entrance, near, far)
+	b.expectAllRead(b.coflow)
 }
 
-func closeAtOnce(t *testing.T, mayRefuse bool) {
-	b := newTestbed(t)
+func closeAtOnce(b *testbed) {
 	entrance := b.open(b.request())
 	target := b.listen(allowedPort)
 	go func() {
@@ -300,11 +331,8 @@ func closeAtOnce(t *testing.T, mayRefuse bool) {
 		b.check(near.Close())
 		time.Sleep(300 * time.Millisecond)
 	})
-	if e := must(entrance.Next()); mayRefuse && e.Kind == tunnel.Refused && e.Code == tunnel.ClientFailed {
-		b.expectLoss()
-		return
-	} else if e.Kind == tunnel.Refused {
-		t.Fatal("it was refused:", e.Message)
+	if e := must(entrance.Next()); e.Kind == tunnel.Refused {
+		b.Fatal("it was refused:", e.Message)
 	}
 	b.expect(entrance, tunnel.Finished, "")
 	b.expectAllRead(b.coflow)

@@ -26,7 +26,8 @@ import (
 // A port that closes first stops the kernel from beginning connections, and then accepts those that wait. Some may still be
 // in their handshakes, since a program counts as connected before it has sent its ACK.
 //
-// An agent that may not filter its sockets drops no FINs. A connection that has closed before the check is then a loss.
+// An agent that may not filter its sockets drops no FINs, and cannot tell the owner's quick close from a stranger's. So it
+// opens a port for one user only if the operator has said that its host has no other, and then carries such a connection.
 //
 // The kernel keeps nothing of a handshake that was reset, or answered with a SYN cookie. If such a client has sent bytes, the
 // listener has dropped them. So a port whose listener has dropped any segment ends in doubt.
@@ -38,6 +39,7 @@ type localPort struct {
 	census   *census
 	callers  *callers
 	owner    *uint32 // nil if any user may connect
+	alone    bool    // The host has one user.
 	dropped  tcpFlags
 	unguard  func()
 
@@ -59,10 +61,20 @@ const (
 	flagSYN
 )
 
+// errUnguarded refuses a port that would have to choose between losing its owner's bytes and carrying a stranger's.
+var errUnguarded = &Error{BadRequest, "this host's agent lacks CAP_NET_ADMIN, so it cannot tell whose a short connection is: " +
+	"give it the capabilities that deploy/ does, or set single_user = true in its configuration if the host has no other user"}
+
+// refusesPorts reports whether the agent opens only ports that any user may use.
+func (s *Service) refusesPorts() bool { return !s.mayFilter && !s.node.SingleUser }
+
 // listenLocally opens a port, at a fresh address if the given one's port is 0. Each of its connections must pass through admit.
 func (s *Service) listenLocally(at netip.AddrPort, owner *uint32) (*localPort, error) {
+	if owner != nil && s.refusesPorts() {
+		return nil, errUnguarded
+	}
 	_ = deaths.Watch() // No client may die before that. watchDeaths logs a failure.
-	p := &localPort{callers: &s.callers, owner: owner, unguard: func() {}}
+	p := &localPort{callers: &s.callers, owner: owner, alone: s.node.SingleUser, unguard: func() {}}
 	if owner != nil {
 		p.dropped = flagFIN
 	}
@@ -257,7 +269,10 @@ func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
 				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
 			}
-			return errOwnerUnknown
+			if own, err := stateOf(conn); !p.alone || err != nil || own.reset || hasDropped(conn) {
+				return errOwnerUnknown
+			}
+			user = owner
 		}
 	}
 	if user != owner {

@@ -33,6 +33,17 @@ func dropSegments(raw syscall.RawConn, flags tcpFlags) (err error) {
 	return errors.Join(closed, err)
 }
 
+// MayFilter reports whether the kernel lets this process drop a TCP socket's segments, and so hold back a program's close.
+func MayFilter() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	passAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &passAll}) != unix.EPERM
+}
+
 // hasDropped reports whether a socket may have dropped a segment.
 func hasDropped(conn *net.TCPConn) bool {
 	drops, err := dropsOf(conn)

@@ -17,12 +17,15 @@ type Guard struct {
 	Enabled bool   `json:"enabled"`
 	Reason  string `json:"reason,omitempty"` // This says why it is not.
 	Denied  bool   `json:"denied,omitempty"` // The agent lacks a capability.
+	Closed  bool   `json:"closed,omitempty"` // For that lack, it opens no port for one user.
 	Blind   bool   `json:"blind,omitempty"`  // It is enabled, but the agent cannot see programs die.
 }
 
 // Guard says whether this host guards its ports.
 func (s *Service) Guard() Guard {
 	switch err := s.callers.unavailable(); {
+	case s.refusesPorts():
+		return Guard{Reason: errUnguarded.Message, Denied: true, Closed: true}
 	case errors.Is(err, syscall.EPERM):
 		return Guard{Reason: "the agent lacks CAP_BPF or CAP_NET_ADMIN", Denied: true}
 	case err != nil:

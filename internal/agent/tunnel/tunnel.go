@@ -55,6 +55,7 @@ type Service struct {
 	log              *slog.Logger
 	names            resolver
 	callers          callers
+	mayFilter        bool
 	census4, census6 census
 	limiter          *connlimit.Limiter
 	loopback         netip.Addr // where a port is opened whose number a program has chosen
@@ -87,6 +88,7 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	s := &Service{
 		agent: a, inPlace: inPlace, session: a.Session(), node: n, loopback: netip.MustParseAddr(loopback.String()), log: log, limiter: connlimit.New(log),
 		answers: budget.NewPool(backlogSize, backlogReserve), moves: budget.NewPool(backlogSize, backlogReserve),
+		mayFilter:       MayFilter(),
 		addresses:       freshAddresses{startedIn: periodNow()},
 		entrances:       map[coflow.ID]map[*entrance]bool{},
 		flowPairs:       map[coflow.FlowKey]*flowPair{},

@@ -165,6 +165,7 @@ func (o Options) configure(addresses *loopback.Block) *config.Cluster {
 	at := addresses.Next
 
 	c := config.Default("lab")
+	c.SingleUser = !tunnel.MayFilter() // All hosts are this machine, whose users need no tunnel to reach a server.
 	c.Settings = config.SettingsOf(cmp.Or(o.Settings, coflow.DefaultSettings()))
 	c.Tenants = slices.Clone(o.Tenants)
 	if len(c.Tenants) == 0 {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/sys/loopback"
 )
 
@@ -53,6 +54,9 @@ func NewSite(t Test, members, hosts int, flags ...string) *Site {
 	check(t, err)
 	t.Cleanup(s.close)
 	arguments := append([]string{"init", s.Path()}, flags...)
+	if !tunnel.MayFilter() {
+		arguments = append(arguments, "--single-user")
+	}
 	for _, name := range MemberNames(members) {
 		arguments = append(arguments, "--coordinator", name+"="+s.Address(name, APIPort))
 	}

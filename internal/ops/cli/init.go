@@ -28,6 +28,7 @@ type initOptions struct {
 	coordinators, hosts, tenants []string
 	capacity                     config.Rate
 	tunnelPorts                  config.Ports
+	singleUser                   bool
 }
 
 func newInitCommand() *cobra.Command {
@@ -66,9 +67,10 @@ All tokens are new. No token whose hash is in the file of --from works in the ne
 	flags.StringSliceVar(&o.tenants, "tenant", []string{"default"}, "tenants, as `NAME[=WEIGHT]`")
 	flags.Var(&o.capacity, "capacity", "the payload that each host can send, and receive")
 	flags.Var(&o.tunnelPorts, "tunnel-ports", "the ports that tunnels may reach; for Spark, 7100-7199,7337")
+	flags.BoolVar(&o.singleUser, "single-user", false, "no host has a user whom you distrust, so agents without CAP_NET_ADMIN may open tunnels")
 	flags.StringVar(&o.mode, "mode", "", "observe, to start by holding nothing back (default enforce)")
 	flags.StringVar(&o.from, "from", "", "describe the cluster with this configuration `file`, and not with flags")
-	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity", "tunnel-ports", "mode"} {
+	for _, name := range []string{"cluster", "coordinator", "host", "tenant", "capacity", "tunnel-ports", "single-user", "mode"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd
@@ -79,7 +81,7 @@ func (o initOptions) cluster() (*config.Cluster, error) {
 		return config.Read(o.from)
 	}
 	c := config.Default(o.name)
-	c.TunnelPorts = o.tunnelPorts
+	c.TunnelPorts, c.SingleUser = o.tunnelPorts, o.singleUser
 	if o.mode != "" {
 		err := c.Settings.Mode.UnmarshalText([]byte(o.mode))
 		if err != nil {

@@ -45,7 +45,7 @@ address that is given, and the cluster follows when the agent starts. A host joi
 damaged or have expired, or if it has missed a replacement of the authority.
 
 With --config, it also brings this host's configuration up to date with that file: its tunnel_ports, max_tunnels, encrypt_payload,
-dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it,
+single_user, dscp, [in_place] and [[coordinators]]. A key that you have edited on this host keeps its value until that file changes it,
 also if the host joins anew. It then takes from the leader [[coordinators]], and each key that has changed there since it last joined.
 That never turns encrypt_payload off.`,
 		Example: "  shufflefair join --coordinators c1.example.com:7400 --ca ca.pem --token-file join.token --address 10.0.1.17",

@@ -35,6 +35,10 @@ type Cluster struct {
 	// traffic is to be scheduled. See journal/decisions/tunnels.md.
 	TunnelPorts Ports `toml:"tunnel_ports" comment:"The local ports that tunnels may reach on a host, such as ['7337', '40000-40100']."`
 	MaxTunnels  int   `toml:"max_tunnels,omitempty"` // of one tenant on one host, each way; 0 for the default
+	// SingleUser lets an agent without CAP_NET_ADMIN open tunnels, by taking a connection that has closed before its user was
+	// checked for the owner's. It is off because any other user could then write into a tunnel. Set it where a host has no
+	// other user, as in a job's own container. See journal/decisions/an-agent-without-capabilities.md.
+	SingleUser bool `toml:"single_user,omitempty"`
 	// DSCP marks the packets of medium and large coflows, so that switches can serve small ones first.
 	// Behind simulated 4:1 uplinks it took 5 to 9% off the mean CCT, and small p99 from 4.7 to 3.3. It is off because it needs
 	// switches that have a queue for each mark. Set it on all hosts once they do. See journal/decisions/dscp.md.

@@ -54,6 +54,7 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"tunnel_ports", &c.TunnelPorts},
 		{"dscp", &c.DSCP},
 		{"max_tunnels", &c.MaxTunnels},
+		{"single_user", &c.SingleUser},
 		{"coordinators", &c.Coordinators},
 		{"in_place.interfaces", &c.InPlace.Interfaces},
 		{"in_place.pins", &c.InPlace.Pins},

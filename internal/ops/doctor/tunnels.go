@@ -30,6 +30,8 @@ func (e *examination) tunnelPorts(ctx context.Context) {
 	defer cancel()
 	switch guard, _ := agent.Guard(ctx); {
 	case guard == nil:
+	case guard.Closed:
+		e.addFinding(check, Warning, "tunnels from here are refused, since %s", guard.Reason)
 	case guard.Blind:
 		e.addFinding(check, Warning, "the agent cannot see programs die, so a killed one's tunnel can end cleanly: grant CAP_PERFMON, as the files in deploy/ do")
 	case guard.Enabled:

@@ -11,7 +11,7 @@
 **Fix.** One rule holds at every port: a refused connection is a loss, unless it is known to be another user's, or to have ended with no byte. So a scan of the ports fails nothing.
 To know more, an agent that may do so has the kernel note other users' SYNs to its ports. That takes Linux 6.6, `CAP_BPF` and `CAP_NET_ADMIN`, which [the deployed agent has](a-ports-guard-never-ran-as-deployed.md).
 
-**Still open (T47).** [Refusing to open ports](../../decisions/what-the-model-of-trust-leaves-open.md#not-within-it) is untried. An agent with no capability has about 40 ms to check a program that writes and closes, and no time at all if it resets. After that the kernel has forgotten the user, and the connection of the owner and that of a stranger are the same in all that the agent can see.
+**T47** was closed later, by [refusing to open ports](../../decisions/an-agent-without-capabilities.md). An agent with no capability has about 40 ms to check a program that writes and closes, and no time at all if it resets. After that the kernel has forgotten the user, and the connection of the owner and that of a stranger are the same in all that the agent can see.
 Carrying both would let a stranger into the tunnel, and dropping both in silence would lose the owner's bytes. What is left is to fail the coflow, with that reason. An independent reader tried these ways out, as an ordinary user on Linux 7.3:
 
 | way | why it fails |
@@ -28,4 +28,3 @@ Carrying both would let a stranger into the tunnel, and dropping both in silence
 With them, each packet on the loopback interface passes about 25 more instructions, from the agent's first port on.
 
 **Tests.** In `internal/agent/tunnel`: `TestAConnectionThatIsResetBeforeItsAgentSeesItFailsItsCoflow`, `TestALaterConnectionHidesNoEarlierOneThatWasReset`, `TestAScanOfAPortFailsNoCoflow` and `TestAnotherUserFailsNoCoflow`.
-`TestAnAgentWithNoCapabilityCarriesAProgramThatClosesAtOnce` shows the limit.
