@@ -142,7 +142,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs, err := a.listenLocal(node.Paths.Socket)
+	jobs, err := a.ListenLocal(node.Paths.Socket)
 	if err != nil {
 		peers.Close()
 		return nil, err
@@ -186,8 +186,8 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.startInPlace()
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
-	a.running.Go(func() { a.accept(a.links.handshakes.Listener(peers), a.links.accept) })
-	a.running.Go(func() { a.accept(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) }) })
+	a.Serve(a.links.handshakes.Listener(peers), a.links.accept)
+	a.Serve(jobs, func(c net.Conn) { a.serveClient(c.(*net.UnixConn)) })
 	a.running.Go(a.followCoordinators)
 	a.running.Go(a.catchUp)
 	a.running.Go(a.links.maintain)
@@ -273,6 +273,11 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			}
 		},
 	})
+}
+
+// Serve calls serve for each of a listener's connections, in the background. It closes the listener when the agent stops.
+func (a *Agent) Serve(listener net.Listener, serve func(net.Conn)) {
+	a.running.Go(func() { a.accept(listener, serve) })
 }
 
 func (a *Agent) accept(listener net.Listener, serve func(net.Conn)) {

@@ -374,7 +374,7 @@ func TestARestartingAgentsSocketIsNeverMissing(t *testing.T) {
 	b.agents[0].Close()
 	short := b.nodes[0].Paths.Socket
 	for _, path := range []string{short, short + strings.Repeat("x", maxSocketPath-len(short))} {
-		must(b.agents[0].listenLocal(path)).Close()
+		must(b.agents[0].ListenLocal(path)).Close()
 		var done atomic.Bool
 		looked := inBackground(func() (err error) {
 			for err == nil && !done.Load() {
@@ -383,11 +383,11 @@ func TestARestartingAgentsSocketIsNeverMissing(t *testing.T) {
 			return err
 		})
 		for range 100 {
-			must(b.agents[0].listenLocal(path)).Close()
+			must(b.agents[0].ListenLocal(path)).Close()
 		}
 		done.Store(true)
 		b.expect(looked(), nil)
-		listener := must(b.agents[0].listenLocal(path))
+		listener := must(b.agents[0].ListenLocal(path))
 		must(net.Dial("unix", path)).Close()
 		listener.Close()
 	}

@@ -12,9 +12,9 @@ import (
 
 // ServeHome calls serve for each connection to the home's socket, until the agent stops.
 func (a *Agent) ServeHome(serve func(*net.UnixConn)) error {
-	listener, err := a.listenLocal(wire.HomeSocket(a.node.Paths.Socket))
+	listener, err := a.ListenLocal(wire.HomeSocket(a.node.Paths.Socket))
 	if err == nil {
-		a.running.Go(func() { a.accept(listener, func(c net.Conn) { serve(c.(*net.UnixConn)) }) })
+		a.Serve(listener, func(c net.Conn) { serve(c.(*net.UnixConn)) })
 	}
 	return err
 }

@@ -35,5 +35,19 @@ The JDK's HTTP clients connect again unasked, which would skip the look. So the 
 ## What it does not cover
 
 - Systems other than Linux, and an address that is not on loopback. Clients first let those pass, and [now refuse them](../bugs/security/wildcard-address-skips-the-port-check.md).
-- Programs that call the API themselves, such as `curl`.
 - In a user namespace, the agent shows as nobody, and so does every stranger. Clients there refuse it until `SHUFFLEFAIR_AGENT_UID=65534` is set, which is safe in a pod with its own network.
+
+## Programs that call the API themselves
+
+`curl` makes no check. Two of the options above were built later, for such callers, since neither has to serve every client.
+
+- **The API is also on a Unix socket** in the agent's directory, and the manual shows only that. It works in every deployment, and before the first start.
+- **systemd holds the port,** and passes it to each agent. That protects scripts which still call the port.
+
+The socket takes no pool, because a pool that hangs up asks TCP how many orders are still on their way. It refuses other network namespaces. A pod may mount the agent's directory for its streams, and its root could otherwise claim the connections of the host's root.
+
+**Cost.** A call to a held port waits for the next agent and is not refused, and it starts an agent that was stopped. The unit has not run under systemd itself.
+
+**What is left.** Without the unit, a stranger can still take the port, and gets the tokens of a program that calls it unchecked. Nothing in user space can hold a dead process's port.
+
+**Tests.** `TestADirectCallerReachesOnlyItsAgent` and `TestTheAPIsSocketTakesNoPoolAndNoOtherNetwork` in `internal/agent/tunnel`. `TestNoOtherUserCanTakeADeadAgentsPort` has moved to `test/members`, where it holds the port as systemd does.

@@ -1,5 +1,6 @@
-// Package httpapi is the HTTP API that an agent serves on its loopback interface. Programs in any language open tunnels,
-// pools and claims through it, and have their calls passed on to the coordinators. Package tunnel has a client in Go.
+// Package httpapi is the HTTP API that an agent serves on its loopback interface, and on a Unix socket. Programs in any
+// language open tunnels, pools and claims through it, and have their calls passed on to the coordinators. Package tunnel
+// has a client in Go.
 package httpapi
 
 import (
@@ -66,10 +67,20 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 	s.running.Go(func() { s.followCoordinators(a) })
 	s.home = homes.Start(s.ctx, a, n.Trust, s.client, log)
 	s.running.Go(s.home.Wait)
-	if len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "" {
+	held, err := heldPort()
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	wanted := len(n.TunnelPorts) > 0 || n.Self.TunnelAPI != ""
+	if held != nil && (!wanted || held.Addr().String() != address.String()) {
+		s.turnAway(held)
+		held = nil
+	}
+	if !wanted {
 		return s, nil
 	}
-	if err := s.listen(); err != nil {
+	if err := s.listen(held); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("tunnel API: %w", err)
 	}
@@ -100,11 +111,13 @@ func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
 	return address, nil
 }
 
-func (s *Server) listen() error {
+// listen opens the port itself if listener is nil.
+func (s *Server) listen(listener *net.TCPListener) (err error) {
 	s.running.Go(s.keepStandingCurrent)
-	listener, err := net.ListenTCP("tcp", s.address)
-	if err != nil {
-		return err
+	if listener == nil {
+		if listener, err = net.ListenTCP("tcp", s.address); err != nil {
+			return err
+		}
 	}
 	s.address = listener.Addr().(*net.TCPAddr)
 	s.http = http.Server{
@@ -117,6 +130,7 @@ func (s *Server) listen() error {
 	connlimit.GuardWith(&s.http, s.admitByUser) // any user of this host can connect, and must not use up the agent's files
 	s.running.Go(func() { s.http.Serve(sock.DirectListener{TCPListener: listener}) })
 	s.saveAddress()
+	s.listenOnSocket()
 	return nil
 }
 
@@ -124,6 +138,9 @@ func (s *Server) listen() error {
 func (s *Server) admitByUser(conn net.Conn) *connlimit.Slot {
 	if local, inPod := conn.LocalAddr().(podAddr); inPod {
 		return s.Tunnels.Limiter().AdmitFrom(conn, local.pod)
+	}
+	if caller, bySocket := conn.LocalAddr().(socketAddr); bySocket {
+		return s.Tunnels.Limiter().AdmitFrom(conn, uint32(caller.user))
 	}
 	user, err := tunnel.UserOf(conn.RemoteAddr().(*net.TCPAddr).AddrPort(), s.address.AddrPort())
 	if err != nil {

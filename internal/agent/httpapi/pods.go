@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -76,6 +77,12 @@ func podOf(ctx context.Context) *inplace.Pod {
 
 // claimantOf finds out who makes a call.
 func (s *Server) claimantOf(r *http.Request) (who tunnel.Claimant, err error) {
+	if caller, bySocket := socketCallerOf(r.Context()); bySocket {
+		if caller.user < 0 {
+			return who, errors.New("this system does not tell which user calls: open the tunnel to any user")
+		}
+		return tunnel.Claimant{User: uint32(caller.user)}, nil
+	}
 	who.Pod = podOf(r.Context())
 	if who.Pod == nil {
 		caller, _ := netip.ParseAddrPort(r.RemoteAddr)

@@ -25,7 +25,7 @@ func (s *Server) routes() http.Handler {
 	mux.Handle("POST /v1/cancel", relay(s, s.cancelCoflow))
 	mux.Handle("POST /v1/claim", s.onOwnSocket(s.Tunnels.Claim))
 	mux.Handle("POST /v1/release", s.onOwnSocket(s.Tunnels.Release))
-	return negotiating(mux)
+	return forThisNetwork(negotiating(mux))
 }
 
 // negotiating refuses a caller that has no protocol in common with the agent.
@@ -85,6 +85,10 @@ func (s *Server) serveTunnel(w http.ResponseWriter, r *http.Request) {
 func (s *Server) servePool(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != tunnel.PoolProtocol {
 		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: "send the header 'Upgrade: " + tunnel.PoolProtocol + "', as docs/reference/agent-api.md describes"})
+		return
+	}
+	if _, bySocket := socketCallerOf(r.Context()); bySocket { // Only TCP tells how many orders are still on their way.
+		refuse(w, &tunnel.Error{Code: tunnel.BadRequest, Message: "a pool needs TCP: check whose the port is, and open it at " + s.address.String()})
 		return
 	}
 	owner, err := s.claimantOf(r)

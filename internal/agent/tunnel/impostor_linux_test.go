@@ -2,10 +2,14 @@ package tunnel_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"net/netip"
+	"io"
+	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -58,20 +62,67 @@ func TestNoClientSpeaksToAStrangerOnTheAgentsPort(t *testing.T) {
 	}
 }
 
-// A program that calls the API itself, as curl does, would send that user its token.
-func TestNoOtherUserCanTakeADeadAgentsPort(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U22", Symptom: "another user has listened", Parallel: true}) {
-		return
+// curl calls the API on the Unix socket of h0, as the manual does. The words of a wrapper may come first.
+func (b *testbed) curl(path, body string, wrapper ...string) *exec.Cmd {
+	testenv.Need(b.T, "curl")
+	words := append(wrapper, "curl", "--silent", "--no-buffer", "--noproxy", "*", "--unix-socket", tunnel.APISocket(b.Socket(0)), "http://agent"+path, "--data", body)
+	return exec.CommandContext(b.ctx, words[0], words[1:]...)
+}
+
+// U22. Where systemd does not hold the port, a stranger can take it. A direct caller never goes there.
+func TestADirectCallerReachesOnlyItsAgent(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	target := b.listen(allowedPort)
+	call := b.curl("/v1/tunnel", string(must(json.Marshal(b.request()))))
+	events := json.NewDecoder(must(call.StdoutPipe()))
+	b.check(call.Start())
+	defer call.Wait()
+	defer call.Process.Kill()
+	expect := func(kind tunnel.Kind, code tunnel.Code) (e tunnel.Event) {
+		if b.check(events.Decode(&e)); e.Kind != kind || e.Code != code {
+			t.Fatalf("got %+v, and not %s", e, kind)
+		}
+		return e
 	}
-	testenv.Need(t, "python3")
+	port := expect(tunnel.Listening, "")
+	address := net.JoinHostPort(port.Host, strconv.Itoa(port.Port))
+	near := b.own(must(net.Dial("tcp", address)))
+	must(io.WriteString(near, "hello"))
+	must(io.ReadFull(b.own(must(target.Accept())), make([]byte, len("hello"))))
+	expect(tunnel.Accepted, "")
+
 	if os.Geteuid() != 0 {
 		testenv.Missing(t, "this test needs root, to act as another user")
 	}
-	b := newTestbed(t)
-	address := netip.MustParseAddrPort(must(b.TunnelAPI(0)))
+	if conn, err := stranger.Dial("tcp", address); err == nil { // The reset may come first.
+		defer conn.Close()
+	}
+	expect(tunnel.Refused, tunnel.WrongUser)
+
 	must(b.Inject(b.ctx, fault.KillAgent, 0))
-	script := fmt.Sprintf("import os, socket; os.setuid(4242); socket.create_server((%q, %d))", address.Addr(), address.Port())
-	if exec.CommandContext(b.ctx, "python3", "-c", script).Run() == nil {
-		t.Errorf("another user has listened at %v", address)
+	testenv.Need(t, "python3")
+	// It starts in the directory, since the test's own may be closed to other users.
+	steal := exec.CommandContext(b.ctx, "python3", "-c", "import os, sys; os.setuid(4242); os.unlink(sys.argv[1])", filepath.Base(tunnel.APISocket(b.Socket(0))))
+	steal.Dir = filepath.Dir(b.Socket(0))
+	if out, _ := steal.CombinedOutput(); !strings.Contains(string(out), "PermissionError") {
+		t.Errorf("another user has removed the socket: %s", out)
+	}
+}
+
+func TestTheAPIsSocketTakesNoPoolAndNoOtherNetwork(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	pool := b.curl("/v1/pool", "")
+	pool.Args = append(pool.Args, "--header", "Upgrade: "+tunnel.PoolProtocol)
+	if out := must(pool.Output()); !strings.Contains(string(out), "open it at "+b.api()) {
+		t.Errorf("a pool got %s", out)
+	}
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "this test needs root, for a network namespace")
+	}
+	testenv.Need(t, "unshare")
+	if out := must(b.curl("/v1/hello", "", "unshare", "--net").Output()); !strings.Contains(string(out), "only the host's network") {
+		t.Errorf("a container got %s", out)
 	}
 }

@@ -120,6 +120,9 @@ const DefaultAPI = "127.0.0.1:7404"
 // AddressFile is where the agent with this socket leaves the address of its tunnel API.
 func AddressFile(agentSocket string) string { return agentSocket + ".tunnel-api" }
 
+// APISocket is where the agent with this socket also serves that API.
+func APISocket(agentSocket string) string { return agentSocket + ".api" }
+
 // OwnHost is the only machine that an exit dials: the one on which this agent takes its peers' calls.
 func OwnHost(n *config.Node[config.Host]) string {
 	host, _, _ := net.SplitHostPort(n.Self.Listen)

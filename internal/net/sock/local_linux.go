@@ -39,6 +39,14 @@ func PeerUser(conn *net.UnixConn) int {
 	return user
 }
 
+// NamespaceOf returns a number that names a socket's network namespace. It is 0 before Linux 5.14.
+func NamespaceOf(conn syscall.Conn) (cookie uint64) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { cookie, _ = unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, unix.SO_NETNS_COOKIE) })
+	}
+	return cookie
+}
+
 // JoinLocal takes over a client's end of a connection to its agent, and picks the protocol.
 func JoinLocal(conn *net.UnixConn, timeout time.Duration) (*Conn, error) {
 	var memory *sharedMemory

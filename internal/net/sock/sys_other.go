@@ -62,6 +62,9 @@ func JoinLocal(conn *net.UnixConn, timeout time.Duration) (*Conn, error) {
 // PeerUser cannot tell here.
 func PeerUser(*net.UnixConn) int { return -1 }
 
+// NamespaceOf is the same for all sockets here.
+func NamespaceOf(syscall.Conn) uint64 { return 0 }
+
 // TuneLink does nothing here. Keep-alives find a dead link, later.
 func TuneLink(syscall.RawConn, time.Duration) error { return nil }
 

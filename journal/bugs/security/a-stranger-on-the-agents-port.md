@@ -12,6 +12,6 @@
 
 **Cost.** Jobs need `SHUFFLEFAIR_AGENT_UID` if their agent is neither root nor their own user, and they cannot see its directory. Go and Python need `AF_NETLINK`.
 
-**Still open** for programs that call the API themselves. Only the kernel could keep the port for a dead agent, by a number below 1024 or by a hook on all of the machine's sockets. The first moves a documented address. The second needs rights that an agent may lack, and does nothing before its first start. Neither was built. `TestNoOtherUserCanTakeADeadAgentsPort` is expected to fail.
+**It stayed open** for programs that call the API themselves. Only the kernel could keep the port for a dead agent, by a number below 1024 or by a hook on all of the machine's sockets. The first moves a documented address. The second needs rights that an agent may lack, and does nothing before its first start. Neither was built. [A Unix socket and systemd](../../decisions/knowing-the-agent.md#programs-that-call-the-api-themselves) have since closed it.
 
 **Test.** `TestNoClientSpeaksToAStrangerOnTheAgentsPort`, `TestAnAgentsPortIsDialledOnlyIfItsUserIsKnown`, and `AgentTest.sendsNothingToAStrangerOnTheAgentsPort` for the classes that both jars share.
