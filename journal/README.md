@@ -236,3 +236,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [A record of all promises](measurements/a-record-of-all-promises.md)
 - 2027-01-09 [Torture under the job's word](measurements/torture-under-the-jobs-word.md)
 - 2027-01-09 [A second reading of endings and counts](measurements/a-second-reading-of-endings-and-counts.md)
+- 2027-01-09 [Endings and counts, checked from outside](measurements/the-five-rules-from-outside.md)

@@ -171,6 +171,33 @@ func TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor(t *testing.T) {
 	}
 }
 
+// The kernel runs ahead of the watermarks, which no longer rise once their hosts have heard of a cancel.
+func TestACancelledCoflowsCountHasWhatWasReadBeforeTheCancel(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	type bounds struct{ read, written int64 }
+	moved := map[client.ID]bounds{}
+	for round := range 8 {
+		cf := b.register()
+		p := b.claim(b.connect(0, 1), cf)
+		from, to := p.client, p.server
+		if round%2 == 1 {
+			from, to = to, from
+		}
+		s := flood(from, to)
+		b.await(coflow.MB, s)
+		read := s.received.Load()
+		must(b.job.Cancel(b.ctx, cf.ID, "test"))
+		s.writer.Wait()
+		moved[cf.ID] = bounds{read, s.sent.Load()}
+	}
+	for id, m := range moved {
+		b.eventually(fmt.Sprintf("the count is between the %d bytes that were read and the %d that were written", m.read, m.written), func() bool {
+			n := must(b.job.Get(b.ctx, id)).Service
+			return m.read <= n && n <= m.written
+		})
+	}
+}
+
 func TestWithNoFaultACountBecomesExact(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	sizes := map[client.ID]coflow.Bytes{}
