@@ -156,6 +156,22 @@ func TestForwardsThatShareANameMustEachSucceed(t *testing.T) {
 	}
 }
 
+// The other would wait for this caller's word until the idle time-out.
+func TestAForwardThatCannotStartItsCommandCancelsItsCoflow(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	args := append([]string{"--listen", "9000"}, waitThen("exit 0")...)
+	first := b.forwardCommand("h0", "shared", args...)
+	first.line()
+	if code := <-b.forwardCommand("h0", "shared", args...).exit; code == 0 {
+		t.Fatal("it opened a port that was taken")
+	}
+	if cf := must(b.job.Find(b.ctx, "", "shared")); cf.State != client.Cancelled {
+		t.Fatalf("the coflow is %v, although one of its callers can never give its word", cf.State)
+	}
+	first.expect(1, client.Cancelled, "")
+}
+
 // docs/tunnels.md: "Share a ticket".
 func TestCurlThroughAForwardWithATicket(t *testing.T) {
 	testenv.Need(t, "curl")

@@ -135,12 +135,12 @@ func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	}
 	f.request.Ticket = cf.Ticket
 	err = f.forward(cmd)
-	if f.name != "" && !f.seal.Tunnels {
-		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
-	}
-	if err != nil && f.command != nil {
+	if err != nil && f.command != nil { // Also if it never ran, since callers that share the name would wait for its word.
 		cancelBriefly(cmd, c, cf.ID, "the command of forward has not succeeded")
 		return err
+	}
+	if f.name != "" && !f.seal.Tunnels {
+		return err // No port was opened. An empty seal would complete the coflow under another command that has its name.
 	}
 	err = cmp.Or(err, f.checkConnections())
 	if f.seal.Tunnels {
