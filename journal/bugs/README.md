@@ -431,6 +431,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OG6: The commands that `dev` prints broke at a space](clients/printed-commands-broke-at-a-space.md)
 - 2027-01-09 [OG7: `compare` refused a report with a byte order mark](clients/compare-refused-a-byte-order-mark.md)
 - 2027-01-09 [The dashboard misled about Spark's stages](clients/the-dashboard-misled-about-spark.md)
+- 2027-01-09 [OU3: A forward that never ran its command kept the others waiting](clients/a-forward-that-never-ran-kept-others-waiting.md)
 
 ## Streams and files
 
@@ -557,6 +558,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC4: An expired host passed for drained](log/an-expired-host-passed-for-drained.md)
 - 2027-01-09 [OC5: A new leader finished an upgrade past an old agent](log/a-new-leader-finished-an-upgrade-too-soon.md)
 - 2027-01-09 [OC10: Idle quotas keep new jobs from theirs](log/idle-quotas-keep-new-jobs-from-theirs.md)
+- 2027-01-09 [OU4: Slow handshakes leave the cluster with no leader](log/slow-handshakes-leave-no-leader.md)
 
 ## Identity and security
 
@@ -805,6 +807,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [AB6: Other hosts' faults hold up or fail coflows in an upgrade](counts/others-faults-fail-coflows-in-an-upgrade.md)
 - 2027-01-09 [OG4: A removal lost a drained host's usage](counts/a-removal-lost-a-drained-hosts-usage.md)
 - 2027-01-09 [OG8: A deposed leader answered `usage`](counts/a-deposed-leader-answered-usage.md)
+- 2027-01-09 [OU2: A cancel in place dropped the last bytes from the count](counts/a-cancel-in-place-dropped-the-last-bytes.md)
 
 ## Tests
 
