@@ -214,7 +214,8 @@ func (c *Conn) discard(d descriptor, most int64) bool {
 		n, err = io.CopyN(io.Discard, d, most+1)
 	}
 	c.locked(func() {
-		if c.discarded = n; err == nil {
+		c.discarded = n
+		if err == nil {
 			c.whyReset = errUnread
 		}
 	})

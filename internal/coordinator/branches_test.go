@@ -110,7 +110,8 @@ func TestALostTenantsBytesAreBilledToNoOther(t *testing.T) {
 		book.AddUsed(tenant, application, 100)
 	}
 	report := &wire.Report{Incarnation: 1, Seq: 1, Full: true}
-	if book.TakeUsed(report); len(report.Used) != 2 || report.Used[0].Tenant != report.Used[1].Tenant {
+	book.TakeUsed(report)
+	if len(report.Used) != 2 || report.Used[0].Tenant != report.Used[1].Tenant {
 		t.Fatalf("the number is not repeated in %+v", report.Used)
 	}
 	leader.TakeReport(report)

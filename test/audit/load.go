@@ -194,7 +194,10 @@ func (l *load) job(tenant, kind, fate string, flows ...flow) {
 	seal := client.FirstFlows(len(flows))
 	if flows[0].connection() { // One in four of the jobs that could give the word keeps it back.
 		seal = client.Seal{Tunnels: true, AcceptBroken: fate == "vouched", Received: hasWord() && (fate == "vouched" || rand.IntN(4) > 0)}
-	} else if seal.Received = hasWord() && rand.IntN(4) == 0; flows[0].Again && (flows[0].Early || rand.IntN(3) > 0) {
+	} else {
+		seal.Received = hasWord() && rand.IntN(4) == 0
+	}
+	if !flows[0].connection() && flows[0].Again && (flows[0].Early || rand.IntN(3) > 0) {
 		seal.Attempts = map[client.FlowID]uint32{0: max(1, redone[0].Load())} // It may be yet to open.
 	}
 	l.mu.Lock()

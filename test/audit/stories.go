@@ -147,7 +147,8 @@ func (c *cluster) registerFor(via, tenant, name string) client.Coflow {
 // lookUntil returns a coflow once it is as wanted, or as it is after 10 s.
 func (c *cluster) lookUntil(cf client.Coflow, wanted func(client.Coflow) bool) client.Coflow {
 	for until := now() + 10*sec; ; sleep(20 * ms) {
-		if cf = must(c.clients[cf.Tenant].Get(soon(10), cf.ID)); wanted(cf) || now() > until {
+		cf = must(c.clients[cf.Tenant].Get(soon(10), cf.ID))
+		if wanted(cf) || now() > until {
 			return cf
 		}
 	}

@@ -55,7 +55,8 @@ func (j *job) deliverFrom(id client.Flow, x transfer) *flow {
 	time.Sleep(x.delay)
 	f := &flow{taken: never}
 	for ; j.ctx.Err() == nil && !j.ended.Load(); id.Attempt++ {
-		if f = j.attempt(id, x); f.sender.err == nil {
+		f = j.attempt(id, x)
+		if f.sender.err == nil {
 			break
 		}
 		x.senderQuits = false

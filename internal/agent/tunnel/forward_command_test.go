@@ -93,7 +93,8 @@ func TestOnlyItsCommandsSuccessCompletesAForwardsCoflow(t *testing.T) {
 	r := b.forwardCommand("h0", "interrupted", "--", "sh", "-c", `trap "echo stopped; exit 0" TERM; echo {host}:{port}; while :; do sleep 0.05; done`)
 	b.uploadThrough(r.line(), target)
 	r.interrupt()
-	if r.expect(1, client.Cancelled, ""); r.line() != "stopped" {
+	r.expect(1, client.Cancelled, "")
+	if r.line() != "stopped" {
 		t.Error("the command got no SIGTERM")
 	}
 

@@ -80,7 +80,8 @@ func TestADirectCallerReachesOnlyItsAgent(t *testing.T) {
 	defer call.Wait()
 	defer call.Process.Kill()
 	expect := func(kind tunnel.Kind, code tunnel.Code) (e tunnel.Event) {
-		if b.check(events.Decode(&e)); e.Kind != kind || e.Code != code {
+		b.check(events.Decode(&e))
+		if e.Kind != kind || e.Code != code {
 			t.Fatalf("got %+v, and not %s", e, kind)
 		}
 		return e

@@ -180,7 +180,8 @@ func TestALibrarysConnectionEndsCleanlyOnlyIfItIsIdle(t *testing.T) {
 			cf, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error {
 				near, far := b.exchangeForLibrary(s, target)
 				end = endOf(far)
-				if c.next(near); closes {
+				c.next(near)
+				if closes {
 					near.Close()
 					ended := make(chan error, 1)
 					ended <- <-end // It does not wait for the job.

@@ -194,7 +194,8 @@ func TestBusyHTTPCompletesAGoBlockWithNoWord(t *testing.T) {
 						}
 					})
 				}
-				if requests.Wait(); closes {
+				requests.Wait()
+				if closes {
 					web.CloseIdleConnections()
 				}
 				return nil

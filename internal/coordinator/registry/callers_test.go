@@ -29,7 +29,8 @@ func (d *durable) try(c Command) (Coflow, error) {
 		d.t.Fatal(err)
 	}
 	found, refusal := d.Apply(0, decoded)
-	if d.Registry, err = Restore(d.Snapshot().Encode()); err != nil {
+	d.Registry, err = Restore(d.Snapshot().Encode())
+	if err != nil {
 		d.t.Fatal(err)
 	}
 	return found, refusal
@@ -189,7 +190,8 @@ func TestNoNewCallerFollowsTheSeal(t *testing.T) {
 		d.expectConflict(reg)
 	}
 	for _, reg := range []Register{sharing(7, 0), sharing(0, 1), sharing(0)} {
-		if d.expect(reg, coflow.Active); d.AddsCaller(reg) {
+		d.expect(reg, coflow.Active)
+		if d.AddsCaller(reg) {
 			t.Errorf("%+v needs a commit", reg)
 		}
 	}

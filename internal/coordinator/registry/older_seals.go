@@ -74,7 +74,8 @@ func (c *record) olderSeal(s Seal) Seal {
 
 // takeOlderSeal keeps a word only if it is the whole job's. One caller's was for its own hosts alone.
 func (c *record) takeOlderSeal(s Seal) {
-	if s = c.olderSeal(s); !c.Sealed {
+	s = c.olderSeal(s)
+	if !c.Sealed {
 		c.live.seal = s.Seal
 		c.fixSeal(s)
 	}

@@ -83,7 +83,8 @@ func TestACountThatIsOutrunCeasesToBeExact(t *testing.T) {
 	apply(t, r, 0, Cancel{Coflow: c.ID})
 	for _, p := range []plan.Progress{{Coflow: c.ID, WithSums: 5, Settled: true, Exact: true}, {Coflow: c.ID, Outrun: true}} {
 		apply(t, r, 0, Checkpoint{p})
-		if c, _ = r.Get(Caller{}, c.ID); c.Service != 5 || c.ServiceIsLowerBound() != p.Outrun {
+		c, _ = r.Get(Caller{}, c.ID)
+		if c.Service != 5 || c.ServiceIsLowerBound() != p.Outrun {
 			t.Errorf("after %+v the coflow is %+v", p, c)
 		}
 	}

@@ -58,7 +58,8 @@ func (s *coflowRecord) arrivals(seal record.Call) iter.Seq2[coflow.FlowID, coflo
 func (s *coflowRecord) arrivedAt(seal record.Call) coflow.Time {
 	last := always
 	for _, whole := range s.arrivals(seal) {
-		if last = max(last, whole); last == coflow.Never {
+		last = max(last, whole)
+		if last == coflow.Never {
 			break
 		}
 	}

@@ -254,7 +254,8 @@ func (c *Cluster) moveCoordinators() (err error) {
 	if err != nil {
 		return err
 	}
-	if c.elsewhere, err = os.MkdirTemp(parent, "shufflefair-"); err != nil {
+	c.elsewhere, err = os.MkdirTemp(parent, "shufflefair-")
+	if err != nil {
 		return err
 	}
 	for _, m := range c.Config.Coordinators {

@@ -170,7 +170,8 @@ have broken, unless you also give --accept-broken.`,
 			seal.Flows.AddRange(coflow.FlowRange{First: coflow.FlowID(first), End: coflow.FlowID(last + 1)})
 		}
 		var err error
-		if seal.Attempts, err = parseAttempts(*attempts); err != nil {
+		seal.Attempts, err = parseAttempts(*attempts)
+		if err != nil {
 			return client.Coflow{}, err
 		}
 		if !*delivered {

@@ -85,7 +85,8 @@ type forwarder struct {
 
 func (f *forwarder) run(cmd *cobra.Command, args []string) error {
 	_, f.command = splitAtDash(cmd, args)
-	if f.request.Linger = f.command != nil; f.command != nil && wantsJSON(cmd) {
+	f.request.Linger = f.command != nil
+	if f.command != nil && wantsJSON(cmd) {
 		return badInputf("--json and the command cannot both have standard output")
 	}
 	if f.acceptBroken && f.ticketFile != "" && f.command == nil {
@@ -252,7 +253,8 @@ func (f *forwarder) runCommand(cmd *cobra.Command, t *tunnel.Tunnel) error {
 	if err == nil && interrupted() { // A signal to the whole group can make a command leave early, and exit 0.
 		err = errInterrupted
 	}
-	if shut(); err != nil {
+	shut()
+	if err != nil {
 		giveUp()
 	}
 	if err = cmp.Or(err, <-over); err == nil && ctx.Err() != nil {

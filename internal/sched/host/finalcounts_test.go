@@ -253,7 +253,8 @@ func TestARetryAfterACountHasSettledIsBilledOnce(t *testing.T) {
 			c.lead(time.Second, 0, 0)
 			c.finish(nil)
 			c.lead(3*time.Second, 0, 0)
-			if c.wantEnd(1, retry, nil); c.billed != coflow.MB || c.saved.Service() != crowdFlows*crowdBytes || !c.saved.Outrun {
+			c.wantEnd(1, retry, nil)
+			if c.billed != coflow.MB || c.saved.Service() != crowdFlows*crowdBytes || !c.saved.Outrun {
 				t.Errorf("%d bytes are billed, and the log has %+v", c.billed, c.saved)
 			}
 			c.wantNothingKept()

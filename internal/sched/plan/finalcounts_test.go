@@ -235,7 +235,8 @@ func TestAHostThatLeftBeforeACoflowBeganKeepsNothingOfItInTheLog(t *testing.T) {
 	l.report(2, delivered(0, 2))
 	l.completeAtOnce()
 	l.beat(time.Second, 0, 2)
-	if l.wantFinalCount(flowSize, lowerBound); !l.saved.Settled || len(l.saved.Folded) > 0 {
+	l.wantFinalCount(flowSize, lowerBound)
+	if !l.saved.Settled || len(l.saved.Folded) > 0 {
 		t.Errorf("the log has %+v", l.saved)
 	}
 }
