@@ -159,6 +159,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A short cut fails a pool's coflow (RK2, open)](tunnels/a-short-cut-fails-a-pools-coflow.md)
 - 2027-01-09 [A held close fails a pool's request (QJ2, open)](tunnels/a-held-close-fails-a-pools-request.md)
 - 2027-01-09 [A server that stopped in good order failed its block (QG4, open)](tunnels/a-server-that-stopped-in-good-order-failed-its-block.md)
+- 2027-01-09 [A new agent's first greeting blamed a leader that it had not asked](tunnels/a-new-agents-greeting-blamed-the-leader.md)
 
 ## Connections in place
 

@@ -26,9 +26,6 @@ func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (
 	}
 	answer := object{"host": s.node.Self.Name, "ports": ports, "in_place": s.Tunnels.InPlace(ctx, g.Diagnose), "pool_offsets": true}
 	answer["encrypt_payload"] = s.node.EncryptPayload
-	if len(ports) > 0 {
-		answer["guard"] = s.Tunnels.Guard()
-	}
 	if caller != nil {
 		s.home.Expect(credentialOf(ctx))
 		ticket, err := s.standingTicket(ctx, caller)
@@ -36,6 +33,9 @@ func (s *Server) hello(ctx context.Context, caller *client.Client, g greeting) (
 			return nil, err
 		}
 		answer["standing_ticket"] = ticket
+	}
+	if len(ports) > 0 { // This comes last. A new agent may still be loading its programs, which must not use up the leader's time.
+		answer["guard"] = s.Tunnels.Guard()
 	}
 	return answer, nil
 }
