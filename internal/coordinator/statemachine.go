@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -219,6 +220,11 @@ func (m *stateMachine) observe(o observer) {
 func (m *stateMachine) stateOf(id coflow.ID) (s coflow.State) {
 	m.read(func(r *registry.Registry) { s = r.StateForHosts(id) })
 	return s
+}
+
+func (m *stateMachine) settledWithout(id coflow.ID) (count *plan.Admission) {
+	m.read(func(r *registry.Registry) { count = r.SettledWithout(id) })
+	return count
 }
 
 func (m *stateMachine) expects(id coflow.ID) (expected bool) {

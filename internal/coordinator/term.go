@@ -129,9 +129,10 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, Hosts: len(c.Setup().Hosts), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
+	config.SettledWithout = c.state.settledWithout
 	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) {
-		config.ClosedUpTo, t.lastInherited = r.ClosedUpTo(), r.LastArrival()
+		config.ClosedUpTo, config.CutShortUpTo, t.lastInherited = r.ClosedUpTo(), r.CutShortUpTo(), r.LastArrival()
 		config.Predecessor = r.Predecessor()
 		t.usage.begin(r.UsedBatches())
 		t.reserve = registry.Reserve{Term: number, Above: unusedID(r.LastID(), time.Now())}

@@ -12,7 +12,7 @@ The reader's own mends below have had no further reader.
 | A lost tenant's unreported bytes were billed to a new tenant with its number (the rest of D60). | `TestALostTenantsBytesAreBilledToNoOther` | mended |
 | A deposed leader could hide that a member had restarted, so a count could be shown short. | `TestADeposedLeaderGivesARestartedMemberNoMemory`, of the rule alone | mended |
 | Members could bill an adopted coflow's late bytes to different applications, by whether they had restarted from a snapshot. | `TestLateBytesOfACoflowThatWasRenamedGoToItsApplication` | mended |
-| [A coflow whose hosts were cut off throughout is in no bill](../bugs/counts/a-cut-off-coflow-is-in-no-bill.md) after a failover (N113). | a marked test | open |
+| [A coflow whose hosts were cut off throughout is in no bill](../bugs/counts/a-cut-off-coflow-is-in-no-bill.md) after a failover (N113). | a marked test | mended since |
 
 It found no ending that changes, no count that is too high, no lost stored value, and no wait or structure without a bound.
 

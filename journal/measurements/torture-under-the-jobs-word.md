@@ -32,7 +32,7 @@ Two earlier batches ran before the audit knew the new endings, and say nothing. 
 | seeds | promise | what is known |
 | --- | --- | --- |
 | 7585032 | `service_rollback` | In an outage of 67 s, both hosts of some flows lost their records, by a wipe and a rewind or a reboot (N30). Of four coflows that we looked at, two lack exactly such a flow, and the other two have such flows. |
-| 1586018, in place | `service_rollback` | RY1. A connection outlives its coflow, whose count has settled. The next leader counts it no further, so the flagged count lacks bytes from after the end. |
+| 1586018, in place | `service_rollback` | RY1. A connection outlives its coflow, whose count has settled. The next leader counts it no further, so the flagged count lacks bytes from after the end. [Mended](../decisions/a-count-settles.md#reopening) since. |
 | 15850002, 15850017, 15850047 | `tenant_share` | Undeclared uplinks at 10:1 (G83). Each passes with its racks declared. |
 | 3585053 | `tenant_share`, by 2.8 s | RY2. Flows to a frozen agent time out, and one that is retried across a declared uplink gets a third of its share for 5 s. Both ports have reserved its bytes, and it waits for credit among its receiver's overdue flows. Why those are served late is not traced. |
 | 1586005, in place | `floor`, by 8% | RY3. It is one window on the sender's port, with no leader and while the receiver's agent is down. The grants in it are not traced. |

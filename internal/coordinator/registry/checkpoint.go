@@ -22,7 +22,7 @@ func (r *Registry) Merge(saved Checkpoint) Command {
 		records := r.prefetchProgress(some)
 		for i := range some {
 			if c, p := records[i], &some[i]; c == nil {
-				counts = append(counts, mergedCount{final: r.mergeFinalCount(p)})
+				counts = append(counts, mergedCount{final: finalCountOf(p)})
 			} else if c.State == coflow.Active {
 				counts = append(counts, r.mergeProgress(c, p))
 			}

@@ -279,7 +279,8 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 	}
 	return &storev1.Progress{
 		Marks: marks, Folded: folded, FoldedBytes: int64(p.FoldedBytes), Busiest: int64(p.Busiest),
-		Sinks: sinks, WithSums: int64(p.WithSums), Settled: p.Settled, Exact: p.Exact, Outrun: p.Outrun, Width: p.Width,
+		Sinks: sinks, WithSums: int64(p.WithSums), Settled: p.Settled, Exact: p.Exact, Outrun: p.Outrun, Reopens: p.Reopens,
+		Without: convert[uint32](p.Without), Width: p.Width,
 		Coflow: uint64(p.Coflow), Counts: counts, Acked: acked,
 		Retries: each(p.Retries, func(r plan.Retry) *storev1.Retry {
 			return &storev1.Retry{Flow: uint64(r.Flow), Only: r.Only, Host: uint32(r.Host), Begun: r.Begun, Over: r.Over}
@@ -292,7 +293,8 @@ func encodeProgress(p plan.Progress) *storev1.Progress {
 func (d *decoder) progress(p *storev1.Progress) plan.Progress {
 	return plan.Progress{
 		Marks: d.marks(p.GetMarks()), Folded: d.flows(p.GetFolded()), FoldedBytes: coflow.Bytes(p.GetFoldedBytes()), Busiest: coflow.Bytes(p.GetBusiest()),
-		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()), Settled: p.GetSettled(), Exact: p.GetExact(), Outrun: p.GetOutrun(), Width: p.GetWidth(),
+		Sinks: d.sinks(p.GetSinks()), WithSums: coflow.Bytes(p.GetWithSums()), Settled: p.GetSettled(), Exact: p.GetExact(), Outrun: p.GetOutrun(), Reopens: p.GetReopens(),
+		Without: convert[coflow.Host](p.GetWithout()), Width: p.GetWidth(),
 		Coflow: coflow.ID(p.GetCoflow()), Counts: d.counts(p.GetCounts()), Acked: d.flows(p.GetAcked()),
 		Retries: each(p.GetRetries(), func(r *storev1.Retry) plan.Retry {
 			return plan.Retry{Flow: coflow.FlowID(r.Flow), Only: r.Only, Host: coflow.Host(r.Host), Begun: r.Begun, Over: r.Over}

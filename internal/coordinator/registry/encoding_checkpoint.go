@@ -20,6 +20,7 @@ import (
 //	how many sinks, and for each:  sink, folded, sum
 //	how many ranges are acknowledged, and for each:  first, end
 //	the same of the folded ones, unless a flag says that those are the acknowledged ones
+//	only if a flag says so: how many hosts the count has settled without, and each
 
 const (
 	packedExact = 1 << iota
@@ -27,6 +28,8 @@ const (
 	packedFoldedAsAcked
 	packedSettled
 	packedOutrun
+	packedReopens
+	packedWithout
 )
 
 func isUsual(p *plan.Progress) bool { return len(p.Counts)+len(p.Retries)+len(p.Tallies) == 0 }
@@ -37,7 +40,7 @@ func estimateProgress(p *plan.Progress) int {
 }
 
 func appendProgress(dst []byte, p *plan.Progress) []byte {
-	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked), p.Settled, p.Outrun)
+	flags := bitsOf(p.Exact, p.Idle.Sealed, slices.Equal(p.Folded, p.Acked), p.Settled, p.Outrun, p.Reopens, len(p.Without) > 0)
 	dst = appendNumbers(dst, uint64(p.Coflow), flags, uint64(p.Width), uint64(p.Busiest), uint64(p.FoldedBytes), uint64(p.WithSums),
 		p.Idle.Version, uint64(p.Idle.For), uint64(len(p.Marks)))
 	for _, m := range p.Marks {
@@ -50,6 +53,9 @@ func appendProgress(dst []byte, p *plan.Progress) []byte {
 	dst = appendRanges(dst, p.Acked)
 	if flags&packedFoldedAsAcked == 0 {
 		dst = appendRanges(dst, p.Folded)
+	}
+	if len(p.Without) > 0 {
+		dst = appendList(dst, p.Without)
 	}
 	return dst
 }
@@ -105,7 +111,7 @@ func (u *unpacker) progress(p *plan.Progress, a *Arena) {
 	p.Coflow = coflow.ID(u.number())
 	flags := u.number()
 	p.Exact, p.Width = flags&packedExact != 0, uint32(u.upTo(math.MaxUint32))
-	p.Settled, p.Outrun = flags&packedSettled != 0, flags&packedOutrun != 0
+	p.Settled, p.Outrun, p.Reopens = flags&packedSettled != 0, flags&packedOutrun != 0, flags&packedReopens != 0
 	p.Busiest, p.FoldedBytes, p.WithSums = coflow.Bytes(u.number()), coflow.Bytes(u.number()), coflow.Bytes(u.number())
 	p.Idle = plan.Idleness{Version: u.number(), For: time.Duration(u.number()), Sealed: flags&packedIdleSealed != 0}
 	p.Marks = carve(&a.marks, u.length())
@@ -120,5 +126,8 @@ func (u *unpacker) progress(p *plan.Progress, a *Arena) {
 	p.Folded = p.Acked
 	if flags&packedFoldedAsAcked == 0 {
 		p.Folded = u.ranges(carve(&a.ranges, u.length()))
+	}
+	if flags&packedWithout != 0 {
+		p.Without = unpackList[coflow.Host](u)
 	}
 }

@@ -68,7 +68,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Seal](t, "packed-seal")
 	pinCommand[End](t, "packed-end")
 	pinExample(t, "mixed-checkpoint", append(compattest.Filled[Checkpoint](), usualCheckpoint()...))
-	ended := record{Coflow: compattest.Filled[Coflow](), digest: 1001, entrances: []coflow.Host{1002}}
+	ended := record{Coflow: compattest.Filled[Coflow](), digest: 1001, entrances: []coflow.Host{1002}, without: []coflow.Host{1003}}
 	ended.Tenant, ended.Turnover = 0, 0
 	compattest.Pin(t, "ended", ended,
 		func(c record) []byte { return appendEnded(nil, &c) },
@@ -87,7 +87,7 @@ func TestFormatsArePinned(t *testing.T) {
 	}}
 	live.Turnover = 1013
 	snapshot := &Snapshot{
-		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, absent: compattest.Filled[Absent](),
+		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, cutShortUpTo: 1031, absent: compattest.Filled[Absent](),
 		usedBatches: compattest.Filled[[]UsedBatch](),
 		quotas:      []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
 		unsettled:   []*record{{Coflow: Coflow{ID: 1029}, live: &liveState{progress: plan.Progress{WithSums: 1030}}}},

@@ -67,6 +67,7 @@ type record struct {
 	// entrances are the sorted hosts that the coflow's registrations have named as such. They limit no ticket. A new one shows a
 	// new caller, and an older seal's digest covers them.
 	entrances []coflow.Host
+	without   []coflow.Host // Its count is settled without these. See plan.Progress.
 }
 
 // A liveState is what is kept of a coflow only until it ends.

@@ -61,6 +61,7 @@ type Registry struct {
 	closedUpTo    coflow.Arrival        // See ClosedUpTo.
 	live          map[coflow.ID]*record // the coflows that have not ended
 	ended         map[coflow.ID]place
+	cutShortUpTo  coflow.ID                      // See CutShortUpTo.
 	unsettled     map[coflow.ID]*record          // See unsettled.go.
 	tenants       map[coflow.Tenant]*tenantState // one for each tenant of setup
 	counts        Counts

@@ -21,6 +21,7 @@ type Snapshot struct {
 	clock, closedUpTo coflow.Arrival
 	reservingTerm     uint64
 	live, unsettled   []*record
+	cutShortUpTo      coflow.ID
 	archives          []endedRun
 	ended             []*record // Only a snapshot of protocol 11 or earlier has these.
 	fences            []Fence   // one for each tenant
@@ -40,7 +41,7 @@ func (r *Registry) Snapshot() *Snapshot {
 	s := &Snapshot{
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		turnover: r.turnover, absent: r.absent,
-		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
+		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, cutShortUpTo: r.cutShortUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
 	}
 	for _, q := range r.quotas {
 		q.redeemed = slices.Clone(q.redeemed)
@@ -82,7 +83,8 @@ func (s *Snapshot) Encode() []byte {
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
-		Absent: encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
+		CutShortUpTo: uint64(s.cutShortUpTo),
+		Absent:       encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
 	})
 	// Protobuf messages that are laid end to end merge, so the coflows need not all be converted at once. One may have
 	// millions of ranges.
@@ -144,7 +146,7 @@ func Restore(data []byte) (*Registry, error) {
 		}
 	}
 	r.departures, r.absent, r.usedBatches = s.departures, s.absent, s.usedBatches
-	r.quotas, r.clock, r.closedUpTo = s.quotas, s.clock, s.closedUpTo
+	r.quotas, r.clock, r.closedUpTo, r.cutShortUpTo = s.quotas, s.clock, s.closedUpTo, s.cutShortUpTo
 	for _, q := range s.quotas {
 		if !s.setup.allows(q) {
 			return nil, fmt.Errorf("%w: quota %d does not fit with the rest", errMalformed, q.First)
@@ -255,7 +257,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		live: each(in.Live, d.record), unsettled: each(in.Unsettled, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
 		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover), absent: decodeAbsent(in.Absent),
-		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), jobs: each(in.Jobs, decodePastRuns),
+		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), cutShortUpTo: coflow.ID(in.CutShortUpTo), jobs: each(in.Jobs, decodePastRuns),
 		usage: each(in.Usage, decodeUsage), usedBatches: each(in.UsedBatches, decodeUsedBatch), archives: each(in.Archives, decodeEndedRun),
 	}
 	return s, d.err

@@ -3,6 +3,7 @@ package registry
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -18,10 +19,22 @@ const maxUnsettled = 1 << 18
 
 // keepUnsettled takes over the record of a coflow that has just ended.
 func (r *Registry) keepUnsettled(c *record, was *liveState) {
-	if c.LowerBound && !r.hasOlderEndings() && len(r.unsettled) < maxUnsettled {
+	switch {
+	case !c.LowerBound || r.hasOlderEndings():
+	case len(r.unsettled) >= maxUnsettled:
+		r.cutShortUpTo = max(r.cutShortUpTo, c.ID)
+	default:
 		*was = liveState{progress: was.progress}
 		c.live, r.unsettled[c.ID] = was, c
 	}
+}
+
+// CutShortUpTo returns an ID above which no count has lost its watermarks while it had bytes for a receiver that was unheard.
+func (r *Registry) CutShortUpTo() coflow.ID {
+	if r.hasOlderEndings() {
+		return math.MaxUint64
+	}
+	return r.cutShortUpTo
 }
 
 // IsSettled reports whether no host that was in contact during an ended coflow can still add to its count.
@@ -34,6 +47,16 @@ func (r *Registry) StateForHosts(id coflow.ID) coflow.State {
 		return c.State
 	}
 	return r.StateOf(id)
+}
+
+// SettledWithout returns a kept coflow's count if that is settled without some hosts, whose bytes may still reopen it, or else nil.
+func (r *Registry) SettledWithout(id coflow.ID) *plan.Admission {
+	c := r.record(id)
+	if c == nil || len(c.without) == 0 {
+		return nil
+	}
+	progress := plan.Progress{WithSums: c.Service, Settled: true, Without: c.without}
+	return &plan.Admission{Ticket: coflow.Ticket{Coflow: id, Tenant: c.Tenant}, Progress: progress, Inherited: true, Ended: true}
 }
 
 // Rising yields the caller's coflows that are active or unsettled.
@@ -62,25 +85,54 @@ type finalCount struct {
 	coflow                 coflow.ID
 	service, busiest       coflow.Bytes
 	settled, exact, outrun bool
+	marks                  *plan.Progress // nil if it has none
+	without                []coflow.Host
 }
 
-func (r *Registry) mergeFinalCount(p *plan.Progress) finalCount {
-	n := finalCount{p.Coflow, p.Service(), p.Busiest, p.Settled, p.Exact, p.Outrun}
-	if c := r.unsettled[p.Coflow]; c != nil && !p.Settled {
-		progress := r.ownProgress(c)
-		progress.Merge(*p)
-		n.service = progress.Service()
+// finalCountOf merges nothing yet, since a checkpoint that is still to be applied may settle or reopen the count.
+func finalCountOf(p *plan.Progress) finalCount {
+	n := finalCount{p.Coflow, p.Service(), p.Busiest, p.Settled, p.Exact, p.Outrun, nil, p.Without}
+	if !p.Settled && (p.Reopens || len(p.Marks)+len(p.Folded)+len(p.Sinks) > 0) {
+		n.marks = new(p.Clone())
 	}
 	return n
 }
 
+// mergeFinalMarks returns what an ended coflow's watermarks come to with those of a checkpoint.
+func (r *Registry) mergeFinalMarks(p *plan.Progress) coflow.Bytes {
+	if p.Reopens && r.IsSettled(p.Coflow) {
+		if c := r.record(p.Coflow); c != nil {
+			c.without = nil
+			r.keepUnsettled(c, new(liveState))
+		}
+	}
+	c := r.unsettled[p.Coflow]
+	if c == nil {
+		return p.Service()
+	}
+	progress := r.ownProgress(c)
+	progress.Merge(*p)
+	return progress.Service()
+}
+
 func (r *Registry) raiseFinalCount(now coflow.Time, n finalCount) {
+	if n.marks != nil {
+		n.service = r.mergeFinalMarks(n.marks)
+	}
+	if n.settled && n.outrun {
+		r.cutShortUpTo = max(r.cutShortUpTo, n.coflow)
+	}
 	raise := func(c record) record {
 		if c.LowerBound {
 			r.raiseLateFigures(&c, n)
 			r.raiseService(now, &c, max(c.Service, n.service))
 		}
 		c.LowerBound = c.LowerBound && !n.exact || n.outrun
+		if n.settled {
+			c.without = n.without
+		} else if n.marks != nil && n.marks.Reopens {
+			c.without = nil
+		}
 		return c
 	}
 	if _, kept := r.ended[n.coflow]; kept {

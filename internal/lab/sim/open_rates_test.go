@@ -104,6 +104,13 @@ func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
 	}
 }
 
+// RY1. The count settles while both hosts of a connection are muted. The connection runs on, and the leader changes.
+func TestACountThatSettledWithoutItsHostsGoesOnAfterAFailover(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	playHarshWith(t, InPlace, 1586018)
+}
+
 // journal/measurements/torture-under-the-jobs-word.md has what is known of these.
 func TestSeedsThatStillBreakAPromise(t *testing.T) {
 	t.Parallel()
@@ -113,7 +120,6 @@ func TestSeedsThatStillBreakAPromise(t *testing.T) {
 		transports   Transports
 		number       uint64
 	}{
-		{"RY1", "service_rollback", InPlace, 1586018},
 		{"RY2", "tenant_share", Streams, 3585053},
 		{"RY3", "floor", InPlace, 1586005},
 	} {

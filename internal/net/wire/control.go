@@ -97,6 +97,9 @@ func (s Sink) AsSource() Sink { return s | sourceBit }
 // IsSource reports whether AsSource has made the name.
 func (s Sink) IsSource() bool { return s&sourceBit != 0 }
 
+// Host is where the bytes have arrived, unless the sink IsSource.
+func (s Sink) Host() coflow.Host { return coflow.Host(uint32(s)) }
+
 // IsOfTunnels reports whether TunnelSink has made the name.
 func (s Sink) IsOfTunnels() bool { return s>>32 != 0 }
 
@@ -284,11 +287,25 @@ type Sealed struct {
 
 // Ended tells a host that a coflow's end is durable.
 type Ended struct {
-	Coflow coflow.ID
-	State  coflow.State
-	// Counted says that the leader still takes the coflow's watermarks, and will until the host's reports cease to have its row.
-	Counted bool
+	Coflow   coflow.ID
+	State    coflow.State
+	Counting Counting
 }
+
+// Counting says how an ended coflow's bytes reach the ledger. It says nothing that the log could contradict after a failover.
+type Counting uint8
+
+const (
+	// Billed says that the count is settled for good, and has only those of the host's received bytes that a lease has called Counted.
+	// The host bills the others.
+	Billed Counting = iota
+	// Counted says that leaders take the coflow's watermarks, and will until the host's reports cease to have its row.
+	Counted
+	// Undecided says that the answer is on its way to the log. A host that has received bytes repeats its row.
+	Undecided
+	// CutShort is like Billed, but the count may have been settled for want of room, with bytes that only their senders had told.
+	CutShort
+)
 
 // An AckRate is how many of one tenant's acknowledgements a host may report in a second, and also how many of its watermarks.
 type AckRate struct {

@@ -309,7 +309,7 @@ func walkFlowRange(r *coflow.FlowRange, f *fields) {
 func (e *Ended) walk(f *fields) {
 	integer(f, 1, &e.Coflow)
 	integer(f, 2, &e.State)
-	boolean(f, 3, &e.Counted)
+	integer(f, 3, &e.Counting)
 }
 
 func (r *AckRate) walk(f *fields) {

@@ -26,6 +26,8 @@ type Coflows struct {
 	flows      int                   // of all coflows, on both ports
 	nextReview coflow.Time           // or Never while there is nothing to review
 
+	finalCounts []*finalCount // See finalcounts.go.
+
 	// This is what remains of forgotten coflows.
 	closed        outcome.Coflows
 	oldDeliveries outcome.Deliveries // also those that an earlier agent has saved
@@ -186,7 +188,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 			return false
 		}
 		empty := closeEnded(now, c)
-		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger {
+		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger || c.askIfUnbilled() {
 			return false
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)

@@ -57,7 +57,9 @@ func TestOnlyACoflowThatIsCutShortCutsOffItsConnections(t *testing.T) {
 			receiver := s.hosts[1]
 			s.flow(tunnelKey, 0, 1, size, size)
 			s.run(100 * ms)
-			receiver.lease(func(l *wire.Lease) { l.Ended = []wire.Ended{{Coflow: ticket.Coflow, State: state, Counted: true}} })
+			receiver.lease(func(l *wire.Lease) {
+				l.Ended = []wire.Ended{{Coflow: ticket.Coflow, State: state, Counting: wire.Counted}}
+			})
 			s.endCoflow(state) // The leader has counted the bytes so far, and now ceases to.
 			before := receiver.got
 			s.run(100 * ms)

@@ -116,7 +116,7 @@ func (k *Counts) AppendUnsaved(watermarks []counts.Saved) []counts.Saved {
 
 // All returns the watermarks that the next agent must have.
 func (k *Counts) All() (watermarks []counts.Saved) {
-	for _, c := range k.coflows.all {
+	for c := range k.coflows.kept {
 		watermarks = c.counts.AppendAll(watermarks, k.coflows.life)
 	}
 	return watermarks

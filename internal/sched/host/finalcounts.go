@@ -13,7 +13,8 @@ import (
 // counts the coflow, and it does not cease to while rows keep coming. See finalcounts.go in package plan.
 //
 //   - While it counts, the host tells watermarks as before, and keeps them until the log has them.
-//   - Once it does not, it ignores all watermarks, and the receiver bills the bytes to the tenant instead.
+//   - Once it does not, it ignores all watermarks, and the receiver bills the tenant for all that it has received since it was
+//     last told that the leader counts. The count has none of those, however long the host was away.
 
 // A finalCount is an ended coflow whose watermarks and acknowledgements the leader may still need.
 type finalCount struct {
@@ -26,6 +27,7 @@ type finalCount struct {
 type lateBytes struct {
 	final     *finalCount // or nil
 	rose      bool        // A watermark has risen since the end, and since the coflow's last row.
+	asks      bool        // It needs the leader's word on the unbilled bytes, which a row brings.
 	uncounted bool        // The leader has said that it counts the coflow no more.
 	billed    bool        // Some have been billed since.
 	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
@@ -44,7 +46,13 @@ func (l *lateBytes) receive(now coflow.Time, n coflow.Bytes) {
 
 // outlivesItsEnd reports whether a finished coflow's count may rise by more than the leader has been told.
 func (c *hostCoflow) outlivesItsEnd() bool {
-	return c.state.Finished() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
+	return c.late.asks || c.state.Finished() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
+}
+
+// askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
+func (c *hostCoflow) askIfUnbilled() bool {
+	c.late.asks = c.state.Ended() && c.late.unbilled > 0 && !c.late.uncounted
+	return c.late.asks
 }
 
 // beginFinalCount follows the news of a coflow's end, and the failure of its flows.
@@ -60,23 +68,25 @@ func (rp *reporter) beginFinalCount(c *hostCoflow, wasOpen bool) {
 func (rp *reporter) retell(c *hostCoflow) *finalCount {
 	if c.late.final == nil {
 		c.late.final = &finalCount{coflow: c}
-		rp.finalCounts = append(rp.finalCounts, c.late.final)
+		rp.coflows.finalCounts = append(rp.coflows.finalCounts, c.late.final)
 	}
 	c.late.final.toldAt = coflow.Never
 	return c.late.final
 }
 
 // hearIfCounted takes the leader's word on an ended coflow.
-func (rp *reporter) hearIfCounted(c *hostCoflow, counted bool) {
+func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	l := &c.late
-	if l.uncounted {
+	if l.uncounted || word == wire.Undecided {
+		c.askIfUnbilled()
 		return
 	}
-	l.uncounted = !counted
+	counted := word == wire.Counted
+	l.uncounted, l.asks = !counted, false
 	if !counted && l.unbilled > 0 {
 		rp.tellLack(c)
 	}
-	if counted || l.unbilledSince <= rp.fullAt { // An earlier leader may have counted them by their senders' word.
+	if counted || word == wire.CutShort && l.unbilledSince <= rp.fullAt { // Too little is the better error.
 		l.unbilled = 0
 	}
 }
@@ -107,16 +117,16 @@ func (rp *reporter) tellOutliving(now coflow.Time, r *wire.Report, c *hostCoflow
 	if c.outlivesItsEnd() && rp.quota.AllowsRows(c.ticket.Tenant) {
 		rp.quota.SpendRows(c.ticket.Tenant, 1)
 		c.tellRow(now, r, false)
-		c.late.rose = false
+		c.late.rose, c.late.asks = false, false
 	}
 }
 
 // tellFinalCounts comes last in the making of a report.
 func (rp *reporter) tellFinalCounts(r *wire.Report) {
-	for _, f := range rp.finalCounts {
+	for _, f := range rp.coflows.finalCounts {
 		if r.Full {
 			f.toldAt = coflow.Never
-			if rp.isForgotten(f.coflow) {
+			if rp.coflows.isForgotten(f.coflow) {
 				r.Marks = rp.counts.keeper.AppendSums(r.Marks, &f.coflow.counts, true, true)
 			}
 		}
@@ -130,12 +140,26 @@ func (rp *reporter) tellFinalCounts(r *wire.Report) {
 }
 
 // isForgotten reports whether nothing but its final count is left of a coflow.
-func (rp *reporter) isForgotten(c *hostCoflow) bool { return rp.coflows.byID[c.id] != c }
+func (cs *Coflows) isForgotten(c *hostCoflow) bool { return cs.byID[c.id] != c }
+
+// kept yields every coflow that may have counts which the log lacks.
+func (cs *Coflows) kept(yield func(*hostCoflow) bool) {
+	for _, c := range cs.all {
+		if !yield(c) {
+			return
+		}
+	}
+	for _, f := range cs.finalCounts {
+		if cs.isForgotten(f.coflow) && !yield(f.coflow) {
+			return
+		}
+	}
+}
 
 // dropFinalCounts forgets those that the log has, or that the leader has read and has no use for. Only leases bring more, so they
 // do not pile up in an outage. Those of a tenant that always has more to tell would, so they go once a leader has long been saving.
 func (rp *reporter) dropFinalCounts(savedUpTo coflow.Time) {
-	rp.finalCounts = slices.DeleteFunc(rp.finalCounts, func(f *finalCount) bool {
+	rp.coflows.finalCounts = slices.DeleteFunc(rp.coflows.finalCounts, func(f *finalCount) bool {
 		c, upTo := f.coflow, savedUpTo
 		if c.late.uncounted && !f.lacking {
 			upTo = rp.answeredAt

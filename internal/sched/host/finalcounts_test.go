@@ -196,7 +196,7 @@ func (c *crowd) inheritEnded() {
 func (c *crowd) wantNothingKept() {
 	c.t.Helper()
 	for _, a := range c.hosts {
-		if a.Counts.keeper.Len() > 0 || len(a.reporter.finalCounts) > 0 {
+		if a.Counts.keeper.Len() > 0 || len(a.Coflows.finalCounts) > 0 {
 			c.t.Errorf("host %d has kept the count", a.id)
 		}
 	}
@@ -262,13 +262,10 @@ func TestARetryAfterACountHasSettledIsBilledOnce(t *testing.T) {
 	}
 }
 
-// Both hosts of a coflow are cut off from before its registration until after its job has given the word.
+// N113. Both hosts of a coflow are cut off from before its registration until after its job has given the word.
 func TestTheBytesOfACoflowThatBeganAfterItsHostsLeftReachTheLedger(t *testing.T) {
 	for name, failsOver := range map[string]bool{"under one leader": false, "under the next": true} {
 		t.Run(name, func(t *testing.T) {
-			if failsOver && testenv.ExpectedToFail(t, testenv.Bug{ID: "N113", Symptom: "the ledger has 0 bytes"}) {
-				return
-			}
 			c := &crowd{testNet: newTestNet(t, 2)}
 			c.elect()
 			c.lead(time.Second, 0, 0)

@@ -59,7 +59,7 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 			if !c.state.Ended() {
 				h.endCoflow(now, c, e.State)
 			}
-			h.reporter.hearIfCounted(c, e.Counted)
+			h.reporter.hearIfCounted(c, e.Counting)
 		}
 	}
 }

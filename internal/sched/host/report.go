@@ -25,7 +25,6 @@ type reporter struct {
 	sharedAt coflow.Time // when shares were last reported
 
 	quota       quota.Buckets
-	finalCounts []*finalCount
 	answeredAt  coflow.Time // A leader has read all reports up to the one that was made then.
 	savesLateAt coflow.Time // when a leader last said that it had not saved them all
 	sweptAt     coflow.Time // answeredAt, when counts were last forgotten
@@ -87,17 +86,10 @@ func (rp *reporter) repeatAll(now coflow.Time) {
 	rp.fullAt = now
 	rp.counts.keeper.BeginFullReport(rp.seq)
 	rp.acks.logs.BeginFullReport(now)
-	repeat := func(c *hostCoflow) {
+	for c := range rp.coflows.kept {
 		rp.counts.keeper.Repeat(&c.counts)
 		rp.acks.logs.Repeat(&c.acks)
-	}
-	for _, c := range rp.coflows.all {
-		repeat(c)
-	}
-	for _, f := range rp.finalCounts {
-		if rp.isForgotten(f.coflow) {
-			repeat(f.coflow)
-		}
+		c.askIfUnbilled() // The question or its answer may have been lost.
 	}
 }
 
@@ -177,6 +169,6 @@ func (rp *reporter) drop(c *hostCoflow) {
 }
 
 func (rp *reporter) forgetLife(now coflow.Time) {
-	rp.finalCounts = nil
+	rp.coflows.finalCounts = nil
 	rp.startOver(now)
 }

@@ -21,12 +21,12 @@ type SavedAcks struct {
 	Complete bool
 }
 
-// Save returns the acknowledgements of the coflows that have not ended or are outlived, and a number that grows whenever
-// they or the watermarks do. The bytes are never changed afterwards, so they may be read while the host goes on.
+// Save returns the acknowledgements of the coflows that have not ended, are outlived or have a final count, and a number that grows
+// whenever they or the watermarks do. The bytes are never changed afterwards, so they may be read while the host goes on.
 func (a *Acks) Save() (saved []SavedAcks, version uint64) {
-	for _, c := range a.coflows.all {
-		if c.acks.IsLive() || c.outlived {
-			saved = append(saved, SavedAcks{c.ticket, c.acks.Saved(), c.outlived})
+	for c := range a.coflows.kept {
+		if logs := c.acks.Saved(); len(logs[0])+len(logs[1]) > 0 || c.outlived {
+			saved = append(saved, SavedAcks{c.ticket, logs, c.outlived})
 		}
 	}
 	return saved, a.version + a.counts.keeper.Version()

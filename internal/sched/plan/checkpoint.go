@@ -45,7 +45,11 @@ type Progress struct {
 	// These are only for a coflow that has ended. See finalcounts.go.
 	Settled bool // The log need keep its watermarks no longer.
 	Exact   bool // Its count lacks nothing.
-	Outrun  bool // It has moved more bytes after all, which its count lacks.
+	Outrun  bool // It has moved more bytes after all, which its count lacks. With Settled, the count is cut short for want of room.
+	Reopens bool // Its count was settled and is so no more.
+	// Without names the hosts that were unheard when the count settled, in order. Only what they have received can still be added.
+	// It comes with Settled or Reopens, and never changes in place.
+	Without []coflow.Host
 }
 
 // A Count is what one incarnation of one agent had received. Leaders saved these in place of watermarks up to protocol 8.

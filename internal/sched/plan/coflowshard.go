@@ -130,10 +130,12 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 	}
 	s.queueSeals()
 	for _, c := range s.ended {
-		s.finalCounts.announce(now, c.ticket.Coflow)
+		if count := s.finalCounts.byID[c.ticket.Coflow]; count != nil {
+			count.noteRow(now)
+		}
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
-			u.ended, u.counted = c.ended, true
+			u.ended, u.counting = c.ended, wire.Counted
 			u.coflowsDelta = -1
 			if hc.held || !c.ended.Finished() && hc.open() > 0 { // The host must stop taking tunnels, or abort its flows.
 				u.urgency = atOnce

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 //
 // The log keeps those that it had at the end. Hosts keep the others until a lease says that the log has the settled count or,
 // if that takes over settleWithin, the watermarks themselves.
+//
+// Some hosts are not waited for: see reopening.go.
 //
 // A count is exact once every host has told all, since any of them may have carried an attempt that nobody else knows of.
 // See journal/decisions/a-count-rises-after-the-end.md and journal/decisions/a-count-settles.md.
@@ -31,25 +35,31 @@ type finalCount struct {
 	tenant                 coflow.Tenant
 	birth                  Turnover // See Admission.Turnover.
 	marks                  marks
-	saved                  coflow.Bytes // as of the last checkpoint since the end, or else the ending
-	busiest                coflow.Bytes // as of the end
-	settled, exact, outrun bool         // See Progress.
-	savesMarks             bool         // It has taken too long to settle.
-	lateSize               int          // what it takes among the lateCounts, or 0 before it is one
-	risen                  bool         // It is in their list of that name.
-	changed                bool         // It is in the list of that name.
-	beganAt, endedAt       coflow.Time  // The first is 0 if its flows may be older than the term.
+	saved                  coflow.Bytes     // as of the last checkpoint since the end, or else the ending
+	busiest                coflow.Bytes     // as of the end
+	settled, exact, outrun bool             // See Progress.
+	reopens                bool             // See Progress.
+	without                []coflow.Host    // See Progress.
+	decidedWith            CheckpointNumber // the last that has settled or reopened it
+	savesMarks             bool             // It has taken too long to settle.
+	lateSize               int              // what it takes among the lateCounts, or 0 before it is one
+	risen                  bool             // It is in their list of that name.
+	changed                bool             // It is in the list of that name.
+	beganAt, endedAt       coflow.Time      // The first is 0 if its flows may be older than the term.
 	// lastRowAt is endedAt, or when a host last reported the coflow. Any later lease tells its host of the end.
 	lastRowAt coflow.Time
 }
 
 // save overwrites a Progress. The list of sinks is appended to store.
 func (c *finalCount) save(to *Progress, store *[]SinkBytes) {
-	*to = Progress{Coflow: c.coflow, Busiest: max(c.busiest, c.marks.busiestSink()), Settled: c.settled, Exact: c.exact, Outrun: c.outrun}
+	*to = Progress{Coflow: c.coflow, Busiest: max(c.busiest, c.marks.busiestSink()), Settled: c.settled, Exact: c.exact, Outrun: c.outrun, Reopens: c.reopens}
+	if c.settled || c.reopens {
+		to.Without = c.without
+	}
 	if c.savesMarks && !c.settled {
 		c.marks.save(to, store)
 	}
-	to.WithSums, c.changed = c.saved, false
+	to.WithSums, c.changed, c.reopens = c.saved, false, false
 }
 
 // size is in bytes.
@@ -63,6 +73,10 @@ type finalCounts struct {
 	memory  int           // that they took when they were last saved
 	late    lateCounts
 	outrun  map[coflow.ID]bool // Their counts are gone, and may pass for exact.
+	// These counts are gone, and are settled for good once the log has those checkpoints.
+	closing      map[coflow.ID]CheckpointNumber
+	cutShortUpTo coflow.ID // as in Config, for this term
+	lastShut     coflow.ID // The log has last said of this one that its count cannot reopen.
 	// The checkpoints that have been taken have all that was told before unsavedSince, or its sum if that is settled.
 	unsavedSince coflow.Time
 }
@@ -100,7 +114,7 @@ func (f *finalCounts) add(c *activeCoflow) {
 func (f *finalCounts) inherit(now coflow.Time, a *Admission) {
 	count := &finalCount{coflow: a.Ticket.Coflow, tenant: a.Ticket.Tenant, saved: a.Progress.Service(), endedAt: now, lastRowAt: now}
 	count.marks.restore(a.Progress)
-	count.marks.lacking = true
+	count.marks.lacking, count.settled, count.without = true, a.Progress.Settled, a.Progress.Without
 	f.index(count)
 }
 
@@ -110,16 +124,6 @@ func (f *finalCounts) index(count *finalCount) {
 	}
 	f.byID[count.coflow] = count
 	f.all = append(f.all, count)
-}
-
-// announce notes that some host is about to be told of a coflow's end, and reports whether the coflow is still counted.
-func (f *finalCounts) announce(now coflow.Time, id coflow.ID) bool {
-	count := f.byID[id]
-	if count != nil {
-		count.endedAt = min(count.endedAt, now)
-		count.lastRowAt = now
-	}
-	return count != nil
 }
 
 // marksOf returns those of an active coflow, or of one whose final count may rise, or else nil.
@@ -160,9 +164,11 @@ type countFacts struct {
 	// After these times every host, and every host in contact, has made a report that the planner has with all earlier ones.
 	allHeardSince, presentHeardSince coflow.Time
 
-	turnover Turnover
-	lastLeft coflow.Time    // when the last of the hosts that are now absent became so
-	room     [maxShards]int // All tenants' final counts together may take tenantMemory. This is what the shards before each leave.
+	turnover        Turnover
+	absent          []coflow.Host  // in order
+	presentTurnover Turnover       // that of the hosts in contact alone
+	lastLeft        coflow.Time    // when the last of the hosts that are now absent became so
+	room            [maxShards]int // All tenants' final counts together may take tenantMemory. This is what the shards before each leave.
 }
 
 func (p *Planner) countFacts() *countFacts {
@@ -175,7 +181,11 @@ func (p *Planner) countFacts() *countFacts {
 		facts.allHeardSince = min(facts.allHeardSince, since)
 		if h.isHeard(p.plannedAt) {
 			facts.presentHeardSince = min(facts.presentHeardSince, since)
-		} else if h.recorded.Number != 0 {
+			facts.presentTurnover = max(facts.presentTurnover, cmp.Or(h.start(), math.MaxUint64))
+			continue
+		}
+		facts.absent = append(facts.absent, h.id)
+		if h.recorded.Number != 0 {
 			facts.lastLeft = max(facts.lastLeft, h.heardAt+absentAfter)
 		}
 	}
@@ -195,6 +205,7 @@ func (p *Planner) isToldBy(heardSince coflow.Time, c *finalCount) bool {
 // reviewFinalCounts lists the counts that have changed, and forgets those that will not change again.
 func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 	p, f := s.planner, &s.finalCounts
+	maps.DeleteFunc(f.closing, func(_ coflow.ID, with CheckpointNumber) bool { return with <= p.savedUpTo })
 	s.reviewLateCounts(facts)
 	for _, id := range slices.Sorted(maps.Keys(f.outrun)) {
 		f.noteChange(&finalCount{coflow: id, outrun: true})
@@ -206,23 +217,40 @@ func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 		if !givenUp {
 			f.memory += size
 		}
-		allTold, hostHasLeft := p.isToldBy(facts.allHeardSince, c), c.beganAt < facts.lastLeft
-		settles := !c.settled && (allTold || !hostHasLeft && p.isToldBy(facts.presentHeardSince, c))
+		if p.savedUpTo < c.decidedWith { // A checkpoint that is lost is proposed again, so a later one could overtake it.
+			f.unsavedSince = min(f.unsavedSince, c.endedAt)
+			return false
+		}
+		allTold := p.isToldBy(facts.allHeardSince, c)
+		settles := allTold && (!c.settled || c.without != nil)
+		if allTold {
+			c.without = nil
+		} else if !c.settled && p.isToldBy(facts.presentHeardSince, c) {
+			settles = c.settleWithoutAbsent(facts)
+		}
 		c.settled = c.settled || settles
 		c.exact = allTold && !givenUp && !c.marks.lacking && facts.turnover <= c.birth // What a former agent had yet to tell is lost.
 		c.savesMarks = c.savesMarks || givenUp || p.plannedAt-c.endedAt >= settleWithin
-		if settles || c.exact || c.hasNews() {
+		if settles || c.reopens {
+			c.decidedWith = p.LastCheckpoint()
+		}
+		if settles || c.reopens || c.exact || c.hasNews() {
 			f.noteChange(c)
 		}
 		if !c.settled && !c.savesMarks {
 			f.unsavedSince = min(f.unsavedSince, c.endedAt)
 		}
-		if allTold {
-			delete(f.byID, c.coflow)
-		} else if givenUp {
+		switch {
+		case !allTold && p.savedUpTo < c.decidedWith:
+			return false
+		case allTold || givenUp && c.settled:
+			f.forget(c)
+		case givenUp:
 			f.late.add(c)
+		default:
+			return false
 		}
-		return allTold || givenUp
+		return true
 	})
 }
 

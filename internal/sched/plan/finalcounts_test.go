@@ -174,7 +174,7 @@ func TestLateCountsAreBoundedAndTheLikelyOnesStay(t *testing.T) {
 	l.completeAtOnce()
 	l.beat(2*absentAfter, 0, 2)
 	for id := coflow.ID(2); id < 1000; id++ {
-		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: id}})
+		l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: id}, Turnover: 3})
 		l.End(id, coflow.Complete)
 	}
 	l.beat(2*finalCountPatience, 0, 2)
@@ -249,7 +249,7 @@ func TestBytesAfterAnExactCountTakeItsExactnessBackAndAreNotAdded(t *testing.T) 
 	l.beat(time.Second, 0, 1, 2)
 	l.wantFinalCount(flowSize, exact)
 	l.report(1, moved(1, 1, 10*flowSize, 1))
-	if told := l.leases[1].Ended; len(told) != 1 || told[0].Counted {
+	if told := l.leases[1].Ended; len(told) != 1 || told[0].Counting != wire.Billed {
 		t.Errorf("its receiver is told %+v", told)
 	}
 	l.report(1, wire.Report{Uncounted: []coflow.ID{1}})

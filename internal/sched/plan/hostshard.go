@@ -111,7 +111,7 @@ type update struct {
 	terms        unsentTerms // Its id is always set, and the rest only if there are new terms.
 	seal         *coflow.Seal
 	ended        coflow.State
-	counted      bool // See wire.Ended.
+	counting     wire.Counting
 	coflowsDelta int8 // the change in the number of coflows on the host
 	urgency      urgency
 }
@@ -168,7 +168,7 @@ func (u *update) apply() {
 	}
 	if u.ended.Ended() {
 		h.sealed = slices.DeleteFunc(h.sealed, func(s unsentSeal) bool { return s.coflow == id })
-		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended, Counted: u.counted})
+		h.ended = append(h.ended, wire.Ended{Coflow: id, State: u.ended, Counting: u.counting})
 	}
 	h.coflows += int32(u.coflowsDelta)
 }

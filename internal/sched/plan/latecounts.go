@@ -18,18 +18,12 @@ const (
 
 // lateCounts are the final counts that wait for absent hosts. They cost no time until one rises.
 type lateCounts struct {
-	// Both are in the order of the ends. The settled ones began after the absent hosts had left, and are forgotten first.
-	unsettled, settled []*finalCount
-	risen              []*finalCount
-	memory             int
+	all, risen []*finalCount // The first is in the order of the ends.
+	memory     int
 }
 
 func (l *lateCounts) add(c *finalCount) {
-	if c.settled {
-		l.settled = append(l.settled, c)
-	} else {
-		l.unsettled = append(l.unsettled, c)
-	}
+	l.all = append(l.all, c)
 	l.weigh(c)
 }
 
@@ -39,15 +33,15 @@ func (l *lateCounts) weigh(c *finalCount) {
 	c.lateSize = size
 }
 
-// raiseFinalCount takes a watermark of a coflow that is not active, and reports whether that has ended. Once the coflow's other
-// watermarks are gone it is ignored, and its receiver bills the bytes instead. See wire.Ended.
-func (s *coflowShard) raiseFinalCount(id coflow.ID, markIn func(*marks) wire.Watermark) bool {
+// raiseFinalCount takes a watermark of a coflow that is not active, and reports whether that has ended. If the count cannot take it,
+// it is ignored, and its receiver bills the bytes instead. See reopening.go.
+func (s *coflowShard) raiseFinalCount(id coflow.ID, sink wire.Sink, markIn func(*marks) wire.Watermark) bool {
 	f := &s.finalCounts
-	c := f.byID[id]
+	c := s.countFor(id, sink)
 	if c == nil {
 		return s.early[id] == nil && s.stateOf(id).Ended()
 	}
-	if c.marks.raise(markIn(&c.marks)) && c.lateSize > 0 && !c.risen {
+	if c.takes(sink) && c.marks.raise(markIn(&c.marks)) && c.lateSize > 0 && !c.risen {
 		c.risen = true
 		f.late.risen = append(f.late.risen, c)
 	}
@@ -66,16 +60,19 @@ func (s *coflowShard) reviewLateCounts(facts *countFacts) {
 	}
 	l.risen = emptied(l.risen)
 	room := p.config.tenantMemory / lateShare / len(p.coflowShards)
-	for _, queue := range []*[]*finalCount{&l.settled, &l.unsettled} {
-		for len(*queue) > 0 && (l.memory > room || p.isToldBy(facts.allHeardSince, (*queue)[0])) {
-			c := (*queue)[0]
-			if !c.settled {
-				c.settled = true
-				f.noteChange(c)
-			}
-			l.memory -= c.lateSize
-			delete(f.byID, c.coflow)
-			(*queue)[0], *queue = nil, (*queue)[1:]
+	for len(l.all) > 0 {
+		c := l.all[0]
+		allTold := p.isToldBy(facts.allHeardSince, c)
+		if !allTold && l.memory <= room {
+			break
 		}
+		c.settled, c.outrun, c.without, c.decidedWith = true, !allTold, nil, p.LastCheckpoint()
+		if !allTold {
+			f.cutShortUpTo = max(f.cutShortUpTo, c.coflow)
+		}
+		f.noteChange(c)
+		f.forget(c)
+		l.memory -= c.lateSize
+		l.all[0], l.all = nil, l.all[1:]
 	}
 }

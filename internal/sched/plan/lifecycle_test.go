@@ -17,6 +17,7 @@ func (l *term) beat(span time.Duration, hosts ...coflow.Host) {
 		for _, h := range hosts {
 			l.report(h, wire.Report{})
 		}
+		l.Saved(l.now, l.LastCheckpoint())
 	}
 }
 

@@ -229,7 +229,9 @@ func (m *marks) hasUnsaved() bool { return len(m.unsaved)+m.unsavedSinks > 0 }
 // busiestSink is the most that one agent is known to have received.
 func (m *marks) busiestSink() (most coflow.Bytes) {
 	for i := range m.sinks.slots {
-		most = max(most, m.sinks.slots[i].marked, m.sinks.slots[i].Sum)
+		if s := &m.sinks.slots[i]; s.Sink != settledSink {
+			most = max(most, s.marked, s.Sum)
+		}
 	}
 	return most
 }

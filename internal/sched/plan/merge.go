@@ -22,10 +22,14 @@ func sameFlows(a, b coflow.FlowSet) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
-// Merge folds in a checkpoint. Order and repetition do not matter. It changes lists in place: see Clone.
+// Merge folds in a checkpoint. Order and repetition do not matter, but for settling and reopening. It changes lists in place: see Clone.
 func (p *Progress) Merge(more Progress) {
 	p.mergeMarks(&more, p.mergeFlows(&more))
 	p.Settled, p.Exact, p.Outrun = p.Settled || more.Settled, p.Exact || more.Exact, p.Outrun || more.Outrun
+	p.Settled = p.Settled && (more.Settled || !more.Reopens)
+	if more.Settled || more.Reopens {
+		p.Without = more.Without
+	}
 	p.Busiest = max(p.Busiest, more.Busiest)
 	p.Width = max(p.Width, more.Width)
 	if len(more.Counts) > 0 { // The list is made anew, since snapshots share it.

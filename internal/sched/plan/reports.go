@@ -134,7 +134,7 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 		return
 	}
 	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
-	u.ended, u.counted = state, s.finalCounts.announce(now, r.reported.Coflow)
+	u.ended, u.counting = state, s.announce(now, r.reported.Coflow, r.hostID)
 	if r.reported.Held || !state.Finished() {
 		u.urgency = urgent
 	}
@@ -158,7 +158,7 @@ func (s *coflowShard) applyMark(c *activeCoflow, mark wire.Watermark) {
 	}
 	if c != nil {
 		c.applyMark(mark)
-	} else if !s.raiseFinalCount(mark.Coflow, func(*marks) wire.Watermark { return mark }) {
+	} else if !s.raiseFinalCount(mark.Coflow, mark.Sink, func(*marks) wire.Watermark { return mark }) {
 		s.keepEarlyMark(mark)
 	}
 }
@@ -191,7 +191,7 @@ func (s *coflowShard) applyAcks(now coflow.Time) {
 		for i, ack := range acks {
 			if c := coflows[i]; c != nil {
 				c.acknowledge(now, *ack)
-			} else if !s.raiseFinalCount(ack.Coflow, func(m *marks) wire.Watermark { return m.sizeOf(*ack) }) {
+			} else if !s.raiseFinalCount(ack.Coflow, wire.HostSink(ack.Receiver), func(m *marks) wire.Watermark { return m.sizeOf(*ack) }) {
 				s.keepEarlyAck(*ack)
 			}
 		}

@@ -13,12 +13,16 @@ type Config struct {
 	Hosts int
 	// ClosedUpTo is an Arrival above which no coflow was cancelled or failed before the term.
 	ClosedUpTo coflow.Arrival
+	// CutShortUpTo is an ID above which no earlier leader has settled a count for want of room.
+	CutShortUpTo coflow.ID
 	// Predecessor is what the log says of the last leader.
 	Predecessor Predecessor
 	// StateOf asks the registry about a coflow that an agent reports and the planner does not hold.
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
 	Expects func(coflow.ID) bool
+	// SettledWithout asks for an ended coflow's count, if that is settled without some hosts. It is optional, and is called as StateOf is.
+	SettledWithout func(coflow.ID) *Admission
 	// SavesAreLate asks whether a checkpoint has been waiting for the log for over LateSave. It is optional.
 	SavesAreLate func() bool
 	// Spread calls do for each shard on up to so many threads, and returns when all calls have. It is optional.

@@ -1685,7 +1685,12 @@ type Progress struct {
 	// The coflow has ended, and its marks need be kept no longer.
 	Settled bool `protobuf:"varint,38,opt,name=settled" json:"settled,omitempty"`
 	// The coflow has moved bytes after its count was settled, which is therefore not exact.
-	Outrun        bool `protobuf:"varint,39,opt,name=outrun" json:"outrun,omitempty"`
+	// With settled, the count is cut short for want of room.
+	Outrun bool `protobuf:"varint,39,opt,name=outrun" json:"outrun,omitempty"`
+	// The count was settled and is so no more.
+	Reopens bool `protobuf:"varint,40,opt,name=reopens" json:"reopens,omitempty"`
+	// The hosts that were unheard when the count settled. Only what they have received can still be added.
+	Without       []uint32 `protobuf:"varint,41,rep,packed,name=without" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1849,20 @@ func (x *Progress) GetOutrun() bool {
 		return x.Outrun
 	}
 	return false
+}
+
+func (x *Progress) GetReopens() bool {
+	if x != nil {
+		return x.Reopens
+	}
+	return false
+}
+
+func (x *Progress) GetWithout() []uint32 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
 }
 
 type Tally struct {
@@ -3618,7 +3637,9 @@ type Registry struct {
 	UsedBatches []*UsedBatch `protobuf:"bytes,62,rep,name=used_batches,json=usedBatches" json:"used_batches,omitempty"`
 	Absent      *Absent      `protobuf:"bytes,70,opt,name=absent" json:"absent,omitempty"`
 	// Ended coflows whose counts may still rise. Their unfinished parts have only their progress.
-	Unsettled     []*Coflow `protobuf:"bytes,71,rep,name=unsettled" json:"unsettled,omitempty"`
+	Unsettled []*Coflow `protobuf:"bytes,71,rep,name=unsettled" json:"unsettled,omitempty"`
+	// No count of a coflow with a higher ID has been settled for want of room.
+	CutShortUpTo  uint64 `protobuf:"varint,72,opt,name=cut_short_up_to,json=cutShortUpTo" json:"cut_short_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3784,6 +3805,13 @@ func (x *Registry) GetUnsettled() []*Coflow {
 		return x.Unsettled
 	}
 	return nil
+}
+
+func (x *Registry) GetCutShortUpTo() uint64 {
+	if x != nil {
+		return x.CutShortUpTo
+	}
+	return 0
 }
 
 // An Archive is a tenant's ended coflows, in the order in which they ended. The registry's encoding_ended.go has the layout.
@@ -4492,7 +4520,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x128\n" +
 	"\acoflows\x18\x01 \x03(\v2\x1e.shufflefair.store.v1.ProgressR\acoflows\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\fR\x06packed\"\x9f\x04\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\"\xd3\x04\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x14\n" +
@@ -4512,7 +4540,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05exact\x18$ \x01(\bR\x05exact\x12\x14\n" +
 	"\x05width\x18% \x01(\rR\x05width\x12\x18\n" +
 	"\asettled\x18& \x01(\bR\asettled\x12\x16\n" +
-	"\x06outrun\x18' \x01(\bR\x06outrunJ\x04\b\x0f\x10\x10\"s\n" +
+	"\x06outrun\x18' \x01(\bR\x06outrun\x12\x18\n" +
+	"\areopens\x18( \x01(\bR\areopens\x12\x18\n" +
+	"\awithout\x18) \x03(\rR\awithoutJ\x04\b\x0f\x10\x10\"s\n" +
 	"\x05Tally\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x14\n" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x18\n" +
@@ -4654,7 +4684,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2!.shufflefair.store.v1.AddedMemberR\x03all\"9\n" +
 	"\vAddedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xa6\a\n" +
+	"\x06agents\x18\x02 \x01(\tR\x06agents\"\xcd\a\n" +
 	"\bRegistry\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.shufflefair.store.v1.ConfigureR\x05setup\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x123\n" +
@@ -4679,7 +4709,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\barchives\x18= \x03(\v2\x1d.shufflefair.store.v1.ArchiveR\barchives\x12B\n" +
 	"\fused_batches\x18> \x03(\v2\x1f.shufflefair.store.v1.UsedBatchR\vusedBatches\x124\n" +
 	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentR\x06absent\x12:\n" +
-	"\tunsettled\x18G \x03(\v2\x1c.shufflefair.store.v1.CoflowR\tunsettledJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
+	"\tunsettled\x18G \x03(\v2\x1c.shufflefair.store.v1.CoflowR\tunsettled\x12%\n" +
+	"\x0fcut_short_up_to\x18H \x01(\x04R\fcutShortUpToJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18\"9\n" +
 	"\aArchive\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\"W\n" +

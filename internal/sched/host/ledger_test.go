@@ -1,0 +1,412 @@
+package host
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A billing joins real hosts, planners and a registry, with a log that may stall and a network that may cut hosts off.
+type billing struct {
+	*testNet
+	registry *registry.Registry
+	leader   *plan.Planner
+	term     uint64
+	proposed []proposal
+	stalled  bool
+	deaf     map[coflow.Host]bool // It gets no leases.
+	muted    map[coflow.Host]bool // Its reports are lost.
+	tickets  []coflow.Ticket
+	writers  []*writer
+	logged   int // watermarks in all checkpoints
+}
+
+type proposal struct {
+	command registry.Command
+	at      coflow.Time
+	after   plan.CheckpointNumber // the last checkpoint before it
+}
+
+type writer struct {
+	out      *Outbound
+	in       *Inbound
+	from, to coflow.Host
+	written  coflow.Bytes
+	closed   bool
+}
+
+var admin = registry.Caller{Admin: true}
+
+func newBilling(t *testing.T, hosts int, retainFor time.Duration) *billing {
+	b := &billing{testNet: newTestNet(t, hosts), registry: registry.New(), deaf: map[coflow.Host]bool{}, muted: map[coflow.Host]bool{}}
+	setup := registry.Configure{Protocol: compat.Newest, Limits: &registry.Limits{RetainFor: retainFor}, Admins: []registry.TokenHash{{1}}}
+	setup.Tenants = []registry.Tenant{{Name: "t", Weight: 1, Tokens: []registry.TokenHash{{2}}}}
+	for _, a := range b.hosts {
+		setup.Hosts = append(setup.Hosts, registry.Host{ID: a.id, Name: fmt.Sprint("h", a.id), Address: "host:1"})
+	}
+	b.apply(setup)
+	b.failOver()
+	b.pass(time.Second)
+	return b
+}
+
+func (b *billing) apply(c registry.Command) registry.Coflow {
+	b.t.Helper()
+	found, err := b.registry.Apply(b.now, c)
+	if err != nil {
+		b.t.Fatalf("%T: %v", c, err)
+	}
+	return found
+}
+
+func (b *billing) Configure(c plan.Cluster)         { b.leader.Configure(b.now, c) }
+func (b *billing) Started(s plan.Start)             { b.leader.Started(s) }
+func (b *billing) Seal(id coflow.ID, s coflow.Seal) { b.leader.Seal(b.now, id, s) }
+func (b *billing) End(id coflow.ID, s coflow.State) { b.leader.End(id, s) }
+func (b *billing) Admit(a plan.Admission) {
+	b.leader.Admit(b.now, a)
+	if !a.Inherited {
+		b.tickets = append(b.tickets, a.Ticket)
+	}
+}
+
+// failOver loses what the last leader has proposed.
+func (b *billing) failOver() {
+	r := b.registry
+	b.term, b.proposed, b.stalled = b.term+1, nil, false
+	b.leader = plan.New(b.now, plan.Config{
+		Term: 2 + b.term, CutShortUpTo: r.CutShortUpTo(), StateOf: r.StateForHosts, SettledWithout: r.SettledWithout,
+	})
+	r.Replay(b)
+	for _, a := range b.hosts {
+		a.LeaderChanged(b.now)
+	}
+}
+
+func (b *billing) cut(off bool, hosts ...coflow.Host) {
+	for _, h := range hosts {
+		b.deaf[h], b.muted[h] = off, off
+	}
+}
+
+func (b *billing) pass(span time.Duration) {
+	for end := b.now + span; b.now < end; b.now += 9 * ms {
+		b.run(ms)
+		for _, a := range b.hosts {
+			for _, in := range a.finished {
+				a.Receiver.Confirm(b.now, in)
+			}
+			if !b.muted[a.id] {
+				b.hear(a.reports)
+			}
+			a.reports, a.finished = nil, nil
+		}
+		b.lead()
+	}
+}
+
+func (b *billing) hear(reports []*wire.Report) {
+	b.leader.Hear(b.now, reports...)
+	for _, r := range reports {
+		if len(r.Used) > 0 {
+			bill := registry.BatchedUse{Batches: []registry.UsedBatch{{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber}}}
+			for _, u := range r.Used {
+				bill.Use = append(bill.Use, registry.Used{Tenant: u.Tenant, Application: u.Application, Bytes: u.Bytes})
+			}
+			b.apply(bill)
+		}
+	}
+}
+
+func (b *billing) lead() {
+	propose := func(c registry.Command, after plan.CheckpointNumber) {
+		b.proposed = append(b.proposed, proposal{c, b.now, after})
+	}
+	last := b.leader.LastCheckpoint()
+	if starts := b.leader.Starts(); len(starts) > 0 {
+		propose(registry.Starts(starts), last)
+	}
+	b.leader.Plan(b.now, func(l *wire.Lease) {
+		if batch := b.registry.UsedBatches()[l.Host]; !b.deaf[l.Host] {
+			l.KeepMarks = slices.ContainsFunc(b.proposed, func(p proposal) bool { return b.now-p.at > plan.LateSave })
+			l.UsedBy, l.NextUsed = batch.Incarnation, batch.Number+1
+			b.hosts[l.Host].Lease(b.now, l)
+		}
+	})
+	if parts := b.leader.Checkpoint(); len(parts) > 0 {
+		for _, p := range parts {
+			b.logged += len(p.Marks) + len(p.Folded) + len(p.Sinks)
+		}
+		propose(registry.Checkpoint(parts), last)
+	}
+	for !b.stalled && len(b.proposed) > 0 && b.now >= b.proposed[0].at+20*ms {
+		b.apply(b.proposed[0].command)
+		b.proposed = b.proposed[1:]
+	}
+	saved := b.leader.LastCheckpoint()
+	for _, p := range b.proposed {
+		saved = min(saved, p.after)
+	}
+	b.leader.Saved(b.now, saved)
+	b.apply(registry.Expire{})
+}
+
+func (b *billing) register() coflow.Ticket {
+	b.apply(registry.Register{Name: fmt.Sprint("app/", len(b.tickets)), Arrival: coflow.Arrival(0).Add(b.now)})
+	return b.tickets[len(b.tickets)-1]
+}
+
+// complete ends a coflow as its job's word does, whatever the leader has heard.
+func (b *billing) complete(id coflow.ID) {
+	b.apply(registry.Seal{By: admin, Coflow: id, Seal: coflow.Seal{Flows: coflow.FirstFlows(1000)}})
+	b.apply(registry.End{{Coflow: id, State: coflow.Complete}})
+}
+
+// open returns nil if a host turns the flow down.
+func (b *billing) open(t coflow.Ticket, attempt uint32, from, to coflow.Host) *writer {
+	key := coflow.FlowKey{Coflow: t.Coflow, Flow: coflow.FlowID(len(b.writers)), Attempt: attempt}
+	out, err := b.hosts[from].Sender.Open(b.now, t, key, to, 0, "")
+	if err != nil {
+		return nil
+	}
+	w := &writer{out: out, from: from, to: to}
+	b.writers = append(b.writers, w)
+	w.in, err = b.hosts[to].Receiver.Attach(b.now, t, key, 0, coflow.GB)
+	if err != nil {
+		b.write(w, 0, true)
+		return nil
+	}
+	return w
+}
+
+func (b *billing) write(w *writer, n coflow.Bytes, last bool) {
+	if w != nil && !w.closed && !w.out.ended {
+		w.written, w.closed = w.written+n, last
+		b.hosts[w.from].Sender.Supply(b.now, w.out, w.written, last)
+	}
+}
+
+// restart keeps what an agent saves of its counts and bills.
+func (b *billing) restart(a *testHost) {
+	marks, bills := a.Counts.All(), a.Usage().Save()
+	acks, _ := a.Acks.Save()
+	for _, peer := range b.hosts {
+		b.breakLink(a.id, peer.id)
+		b.breakLink(peer.id, a.id)
+	}
+	a.incarnation++
+	a.reports, a.asked = nil, nil
+	a.start()
+	a.expireLease() // No leader has given that one.
+	a.Counts.Restore(b.now, marks)
+	a.RestoreAcks(b.now, acks)
+	a.Usage().Restore(bills)
+}
+
+func (b *billing) usage() (total coflow.Bytes) {
+	rows, _ := b.registry.Usage(admin, 0, math.MaxUint32, math.MaxInt)
+	for _, row := range rows {
+		total += row.Bytes
+	}
+	return total
+}
+
+func (b *billing) wantCount(id coflow.ID, service, usage coflow.Bytes) {
+	b.t.Helper()
+	if c, err := b.registry.Get(admin, id); err != nil || c.Service != service || !c.LowerBound || b.usage() != usage {
+		b.t.Errorf("the count is %d (lower bound: %v, %v), and the ledger has %d; want a lower bound of %d, and %d", c.Service, c.LowerBound, err, b.usage(), service, usage)
+	}
+}
+
+// N113 and RY1. Hosts 0 and 1 are in contact, and 2 and 3 are cut off from before the registration.
+func TestAnyLeaderAddsTheBytesOfHostsThatACountHasSettledWithout(t *testing.T) {
+	for failovers := range 4 {
+		t.Run(fmt.Sprintf("before the return: %v, after it: %v", failovers&1 != 0, failovers&2 != 0), func(t *testing.T) {
+			b := newBilling(t, 4, time.Hour)
+			b.cut(true, 2, 3)
+			b.pass(5 * time.Second)
+			ticket := b.register()
+			b.write(b.open(ticket, 0, 0, 1), 1000, true)
+			b.write(b.open(ticket, 0, 2, 1), 200, true)
+			w := b.open(ticket, 0, 2, 3)
+			b.write(w, 30, false)
+			b.pass(time.Second)
+			b.complete(ticket.Coflow)
+			b.pass(2 * time.Second)
+			b.wantCount(ticket.Coflow, 1200, 1200)
+			if !b.registry.IsSettled(ticket.Coflow) {
+				t.Fatal("the count waits for hosts that had left")
+			}
+			if failovers&1 != 0 {
+				b.failOver()
+			}
+			b.cut(false, 2, 3)
+			b.pass(2 * time.Second)
+			b.wantCount(ticket.Coflow, 1230, 1230)
+			if failovers&2 != 0 {
+				b.failOver()
+			}
+			b.write(w, 4, true)
+			b.pass(3 * time.Second)
+			b.wantCount(ticket.Coflow, 1234, 1234)
+			if !b.registry.IsSettled(ticket.Coflow) {
+				t.Error("the count has not settled again")
+			}
+		})
+	}
+}
+
+// retryWhileCutOff leaves a coflow with an exact count of 1000 bytes, and 200 more of which no leader has heard.
+func (b *billing) retryWhileCutOff(away time.Duration) coflow.ID {
+	ticket := b.register()
+	b.write(b.open(ticket, 0, 0, 1), 1000, true)
+	b.pass(time.Second)
+	b.complete(ticket.Coflow)
+	b.pass(3 * time.Second)
+	b.cut(true, 0, 1)
+	b.write(b.open(ticket, 1, 0, 1), 200, true)
+	b.pass(away)
+	return ticket.Coflow
+}
+
+func TestALateRetryIsBilledHoweverLongItsHostsHearNoLeader(t *testing.T) {
+	for _, away := range []time.Duration{time.Second, 3 * linger} {
+		b := newBilling(t, 2, time.Hour)
+		id := b.retryWhileCutOff(away)
+		b.failOver()
+		b.cut(false, 0, 1)
+		b.pass(4 * time.Second)
+		b.wantCount(id, 1000, 1200)
+	}
+}
+
+func TestADeadBystanderPutsNoSmallCoflowsWatermarksIntoTheLog(t *testing.T) {
+	b := newBilling(t, 3, time.Hour)
+	b.cut(true, 2)
+	b.pass(5 * time.Second)
+	ticket := b.register()
+	b.write(b.open(ticket, 0, 0, 1), 1000, true)
+	b.complete(ticket.Coflow)
+	b.pass(3 * time.Second)
+	b.wantCount(ticket.Coflow, 1000, 1000)
+	if b.logged > 0 || !b.registry.IsSettled(ticket.Coflow) {
+		t.Errorf("the log has taken %d watermarks, and settled is %v", b.logged, b.registry.IsSettled(ticket.Coflow))
+	}
+}
+
+// LT1. Only the agent's memory says which of its bytes no count has.
+func TestALateRetryIsBilledAlthoughItsReceiverRestartsBeforeItHearsALeader(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LT1", Symptom: "the ledger has 1000;"}) {
+		return
+	}
+	b := newBilling(t, 2, time.Hour)
+	id := b.retryWhileCutOff(time.Second)
+	b.restart(b.hosts[1])
+	b.cut(false, 0, 1)
+	b.pass(4 * time.Second)
+	b.wantCount(id, 1000, 1200)
+}
+
+// billable returns those of a host's bytes that no count may ever take: a late retry's, or any if records soon go.
+func (b *billing) billable(id coflow.ID, to coflow.Host) (n coflow.Bytes) {
+	for _, w := range b.writers {
+		if w.in != nil && w.to == to && w.in.Key.Coflow == id && (w.in.Key.Attempt > 0 || b.registry.Setup().Enforced().RetainFor < time.Hour) {
+			n += w.in.offset
+		}
+	}
+	return n
+}
+
+// stir takes one random step. It returns the bytes that a restart may have kept out of a bill, which is LT1.
+func (b *billing) stir(dice *rand.Rand, restarts bool) (forgotten coflow.Bytes) {
+	host := func() coflow.Host { return coflow.Host(dice.IntN(len(b.hosts))) }
+	size := func() coflow.Bytes { return coflow.Bytes(1 + dice.IntN(3000)) }
+	ticket := b.tickets[max(len(b.tickets)-1-dice.IntN(3), 0)]
+	state := b.registry.StateOf(ticket.Coflow)
+	switch roll := dice.IntN(100); {
+	case roll < 10:
+		b.register()
+	case roll < 35 && state == coflow.Active:
+		b.write(b.open(ticket, 0, host(), host()), size(), dice.IntN(3) > 0)
+	case roll < 25:
+		b.write(b.open(ticket, 1, host(), host()), size(), dice.IntN(3) > 0)
+	case roll < 45:
+		for _, w := range b.writers {
+			b.write(w, size(), dice.IntN(2) == 0)
+		}
+	case roll < 60 && state == coflow.Active:
+		b.complete(ticket.Coflow)
+	case roll < 63 && state == coflow.Active:
+		b.apply(registry.Cancel{By: admin, Coflow: ticket.Coflow})
+	case roll < 63:
+	case roll < 71:
+		b.cut(true, host(), host())
+	case roll < 73:
+		b.muted[host()] = true
+	case roll < 75:
+		b.deaf[host()] = true
+	case roll < 83:
+		b.cut(false, host(), host())
+	case roll < 87:
+		b.failOver()
+	case roll < 91:
+		b.stalled = !b.stalled
+	case roll < 94 && len(b.proposed) > 0: // A proposal is lost, and is made again.
+		b.proposed = append(b.proposed[1:], b.proposed[0])
+	case roll >= 97 && restarts:
+		a := b.hosts[host()]
+		if slices.ContainsFunc(a.Coflows.all, func(c *hostCoflow) bool { return c.open() > 0 }) {
+			break
+		}
+		for _, c := range a.Coflows.all {
+			forgotten += min(c.late.unbilled, b.billable(c.id, a.id))
+		}
+		b.restart(a)
+	}
+	return forgotten
+}
+
+func TestTheLedgerHasEachDeliveredByteOnceWhateverFails(t *testing.T) {
+	seeds := uint64(200)
+	if testing.Short() {
+		seeds = 24
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			dice := rand.New(rand.NewPCG(seed, 0))
+			b := newBilling(t, 4, []time.Duration{time.Hour, time.Hour, 8 * time.Second}[seed%3])
+			b.register()
+			var forgotten, delivered, sent coflow.Bytes
+			for range 60 {
+				forgotten += b.stir(dice, seed%2 == 0)
+				b.pass([]time.Duration{10 * ms, 10 * ms, 50 * ms, 300 * ms, time.Second, 4 * time.Second}[dice.IntN(6)])
+			}
+			b.cut(false, 0, 1, 2, 3)
+			b.stalled = false
+			for _, w := range b.writers {
+				b.write(w, 0, true)
+			}
+			b.pass(8 * time.Second)
+			for _, w := range b.writers {
+				sent += w.out.offset
+				if w.in != nil {
+					delivered += w.in.offset
+				}
+			}
+			if got := b.usage(); got < delivered-forgotten || got > sent {
+				t.Errorf("the ledger has %d bytes; %d were sent and %d delivered, of which restarts forgot %d", got, sent, delivered, forgotten)
+			}
+		})
+	}
+}
