@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -91,7 +92,7 @@ func TestARebootDuringAnUnansweredClaimFailsNothing(t *testing.T) {
 	b.complete(cf)
 }
 
-// A18. The server reads its last byte, and its host reboots before any agent has seen that.
+// A18. The server reads its last byte, and its host reboots before any agent has seen that. It leaves a doubt, and no loss.
 func TestARebootJustAfterTheLastReadFailsNothing(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
@@ -103,5 +104,5 @@ func TestARebootJustAfterTheLastReadFailsNothing(t *testing.T) {
 		p.server.Close()
 		b.forgetKernel(1)
 	})
-	b.complete(cf)
+	b.expectEnd(cf, client.Unverified, "host h0 "+verdict.Doubt)
 }
