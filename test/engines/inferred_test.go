@@ -53,7 +53,7 @@ func TestAStockEnginePassesARegisteredGiant(t *testing.T) {
 
 // startGiant fills every port with one registered coflow, and returns once that is in a lower queue than any small job.
 func (r *rig) startGiant() {
-	giant, err := r.Client(cluster.DefaultTenant, 0).Register(r.Context(), client.Registration{})
+	giant, err := r.Client(cluster.DefaultTenant, 0).Register(r.Context(), client.Registration{Entrances: []string{cluster.HostName(0)}})
 	r.check(err)
 	before := r.onTheWire()
 	for from := range hosts {
