@@ -222,6 +222,11 @@ func (m *stateMachine) stateOf(id coflow.ID) (s coflow.State) {
 	return s
 }
 
+func (m *stateMachine) isSettled(id coflow.ID) (settled bool) {
+	m.read(func(r *registry.Registry) { settled = r.IsSettled(id) })
+	return settled
+}
+
 func (m *stateMachine) settledWithout(id coflow.ID) (count *plan.Admission) {
 	m.read(func(r *registry.Registry) { count = r.SettledWithout(id) })
 	return count

@@ -129,7 +129,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, Hosts: len(c.Setup().Hosts), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}
-	config.SettledWithout = c.state.settledWithout
+	config.IsSettled, config.SettledWithout = c.state.isSettled, c.state.settledWithout
 	config.SavesAreLate = t.savesAreLate
 	c.state.read(func(r *registry.Registry) {
 		config.ClosedUpTo, config.CutShortUpTo, t.lastInherited = r.ClosedUpTo(), r.CutShortUpTo(), r.LastArrival()

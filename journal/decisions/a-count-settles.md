@@ -62,6 +62,7 @@ A reopened count is the settled sum plus the watermarks of the named receivers. 
 Any other receiver bills what came after its last answer. So each byte takes one of the two ways.
 
 A host acts on the answer for good, so it gets one only when the log says the same. Until then it is told `Undecided`, keeps the coflow, and asks again. Before, a leader could say "bill" and die with its settling unsaved.
+The log may also admit and end a coflow while the planner is in a turn with its rows. The receiver was then told to bill, and its sender's word was counted too. We found that by reading; such a coflow now passes for active until the planner has it.
 A lost checkpoint is proposed again, and may be overtaken. So no checkpoint has a count until the log has the one that last settled or reopened it.
 
 A count that is settled for want of room breaks the invariant. The log keeps the highest ID of those, and up to it a receiver bills only what came since its last full report.

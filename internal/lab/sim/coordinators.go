@@ -128,7 +128,7 @@ func (c *control) lead(member int, term uint64) {
 	l := &leader{c: c, term: term, member: member, began: c.now, via: slices.Repeat([]int{member}, c.Workload.Hosts)}
 	l.planner = plan.New(c.now, plan.Config{
 		Term: l.term, ClosedUpTo: c.registry.ClosedUpTo(), StateOf: c.registry.StateForHosts, Expects: c.registry.Expects,
-		CutShortUpTo: c.registry.CutShortUpTo(), SettledWithout: c.registry.SettledWithout,
+		CutShortUpTo: c.registry.CutShortUpTo(), SettledWithout: c.registry.SettledWithout, IsSettled: c.registry.IsSettled,
 	})
 	c.latest = l
 	c.leader = l

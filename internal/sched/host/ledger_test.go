@@ -85,7 +85,7 @@ func (b *billing) failOver() {
 	r := b.registry
 	b.term, b.proposed, b.stalled = b.term+1, nil, false
 	b.leader = plan.New(b.now, plan.Config{
-		Term: 2 + b.term, CutShortUpTo: r.CutShortUpTo(), StateOf: r.StateForHosts, SettledWithout: r.SettledWithout,
+		Term: 2 + b.term, CutShortUpTo: r.CutShortUpTo(), StateOf: r.StateForHosts, SettledWithout: r.SettledWithout, IsSettled: r.IsSettled,
 	})
 	r.Replay(b)
 	for _, a := range b.hosts {
@@ -288,6 +288,66 @@ func TestALateRetryIsBilledHoweverLongItsHostsHearNoLeader(t *testing.T) {
 		b.pass(4 * time.Second)
 		b.wantCount(id, 1000, 1200)
 	}
+}
+
+// lagging keeps the log's changes from the planner.
+type lagging struct {
+	*billing
+	changes []func()
+}
+
+func (l *lagging) Admit(a plan.Admission) {
+	l.changes = append(l.changes, func() { l.billing.Admit(a) })
+}
+
+func (l *lagging) Seal(id coflow.ID, s coflow.Seal) {
+	l.changes = append(l.changes, func() { l.billing.Seal(id, s) })
+}
+
+func (l *lagging) End(id coflow.ID, s coflow.State) {
+	l.changes = append(l.changes, func() { l.billing.End(id, s) })
+}
+
+// The log admits and ends a coflow while the planner is in a turn with its rows.
+func TestACoflowThatEndsBeforeThePlannerHearsOfItIsCountedAndNotBilled(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	l := &lagging{billing: b}
+	b.registry.Replay(l)
+	ticket := ticket
+	ticket.Coflow = b.apply(registry.Register{Name: "app/quick", Arrival: coflow.Arrival(0).Add(b.now)}).ID
+	b.complete(ticket.Coflow)
+	b.muted[0] = true
+	b.write(b.open(ticket, 0, 0, 1), 1000, true)
+	b.pass(300 * ms)
+	for _, change := range l.changes {
+		change()
+	}
+	b.muted[0] = false
+	b.pass(4 * time.Second)
+	if c, _ := b.registry.Get(admin, ticket.Coflow); c.Service != 1000 || b.usage() != 1000 {
+		t.Errorf("of 1000 bytes the count has %d, and the ledger %d", c.Service, b.usage())
+	}
+}
+
+// The count has the sender's word, and is settled for want of room before the receiver returns.
+func TestAReceiverDoesNotBillWhatACountThatWasCutShortMayHave(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	ticket := b.register()
+	b.cut(true, 1)
+	b.write(b.open(ticket, 0, 0, 1), 1000, true)
+	b.pass(time.Second)
+	b.complete(ticket.Coflow)
+	b.pass(5 * time.Second)
+	b.apply(registry.Checkpoint{{Coflow: ticket.Coflow, WithSums: 1000, Settled: true, Outrun: true}})
+	restored, err := registry.Restore(b.registry.Snapshot().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.registry = restored
+	b.failOver()
+	b.cut(false, 1)
+	b.pass(4 * time.Second)
+	b.wantCount(ticket.Coflow, 1000, 1000)
 }
 
 func TestADeadBystanderPutsNoSmallCoflowsWatermarksIntoTheLog(t *testing.T) {

@@ -105,10 +105,21 @@ func (s *coflowShard) stateOf(id coflow.ID) coflow.State {
 		}
 	}
 	state := s.planner.config.StateOf(id)
+	if state.Ended() && s.isOnItsWay(id) {
+		return coflow.Active
+	}
 	if state.Ended() {
 		s.rememberEnd(id, state)
 	}
 	return state
+}
+
+// isOnItsWay reports whether the log has an open count for a coflow of which the planner has yet to be told. The log may admit and
+// end one during a turn, and its hosts must not bill what is about to be counted.
+func (s *coflowShard) isOnItsWay(id coflow.ID) bool {
+	_, closing := s.finalCounts.closing[id]
+	isSettled := s.planner.config.IsSettled
+	return isSettled != nil && !closing && s.finalCounts.byID[id] == nil && !isSettled(id)
 }
 
 // scoreSoon has the coflow scored in the next Plan.

@@ -29,7 +29,7 @@ func (s *coflowShard) earlyReportsOf(id coflow.ID) *earlyReports {
 	if early := s.early[id]; early != nil {
 		return early
 	}
-	if expects := s.planner.config.Expects; expects == nil || s.stateOf(id).Ended() || !expects(id) {
+	if expects := s.planner.config.Expects; s.stateOf(id).Ended() || (expects == nil || !expects(id)) && !s.isOnItsWay(id) {
 		return nil
 	}
 	if s.early == nil {

@@ -21,6 +21,8 @@ type Config struct {
 	StateOf func(coflow.ID) coflow.State
 	// Expects asks whether such a coflow may be about to be admitted. It is optional, and is called as StateOf is.
 	Expects func(coflow.ID) bool
+	// IsSettled asks whether the log has no open count for a coflow. It is optional, and is called as StateOf is.
+	IsSettled func(coflow.ID) bool
 	// SettledWithout asks for an ended coflow's count, if that is settled without some hosts. It is optional, and is called as StateOf is.
 	SettledWithout func(coflow.ID) *Admission
 	// SavesAreLate asks whether a checkpoint has been waiting for the log for over LateSave. It is optional.
