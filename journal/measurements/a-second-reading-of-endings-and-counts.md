@@ -3,7 +3,7 @@
 2027-01-09
 
 This is a model's reading, by one that wrote none of the changes. It covers the leader, the registry, consensus, tickets, the wire, the hosts' core and the simulator since 9e688bcb, with the tests of members, disks, clocks, scale and hostile input.
-The reader's own mends below have had no further reader.
+It was made before [counts could reopen](../decisions/a-count-settles.md#reopening), and does not judge that rule or the reader's own mends.
 
 ## What it found
 
@@ -28,7 +28,7 @@ The upgrade's steps say to let that release's jobs finish first.
 | N30, T346 | Accepted. |
 | N32 | Accepted, if a stalled disk is no excuse for `progress`. A host that waited for its disk would lose no count. We chose to carry on. |
 | U9 | Accepted, if a release must not wait without bound. No promise says so, but the count is flagged either way. |
-| RG1 | Accepted, with its conclusion corrected. It said that exact covers the bytes up to the settling. A retry can begin between one host's last report and another's, so it covers each host's bytes up to its own report. |
+| RG1 | Accepted, with its conclusion corrected. It said that exact covers the bytes up to the settling. A retry can begin between one host's last report and another's, so it covers each host's bytes up to its own report. This reading missed that the flag was not set again after a failover, which an outside check then found. |
 | The majority's word | **A counterexample,** below. Accepted as mended. |
 | D60 | Accepted for certificates and tickets. Usage was missing. |
 | Named attempts | Accepted. Only a delivery makes the record that satisfies a name, and no older record has its mark. With `received`, a seal of streams waits for no named attempt, which is the job's word again. |
