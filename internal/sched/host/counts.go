@@ -132,6 +132,7 @@ func (k *Counts) Restore(now coflow.Time, saved []counts.Saved) {
 		k.coflows.life = max(k.coflows.life, s.Life)
 		if c := k.coflows.of(now, s.Coflow); c.isCounted() {
 			c.hearTenant(s.Tenant)
+			c.late.retried = c.late.retried || s.Attempt > 0
 			k.keeper.Restore(&c.counts, s.Watermark)
 		}
 	}

@@ -30,6 +30,7 @@ type lateBytes struct {
 	asks      bool        // It needs the leader's word on the unbilled bytes, which a row brings.
 	uncounted bool        // The leader has said that it counts the coflow no more.
 	billed    bool        // Some have been billed since.
+	retried   bool        // An earlier agent has received some of a retry, and may not have lived to bill that.
 	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
 
 	// It has received these since it was last known to be counted, or was last billed.
@@ -51,7 +52,7 @@ func (c *hostCoflow) outlivesItsEnd() bool {
 
 // askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
 func (c *hostCoflow) askIfUnbilled() bool {
-	c.late.asks = c.state.Ended() && c.late.unbilled > 0 && !c.late.uncounted
+	c.late.asks = c.state.Ended() && (c.late.unbilled > 0 || c.late.retried) && !c.late.uncounted
 	return c.late.asks
 }
 
@@ -83,7 +84,8 @@ func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	}
 	counted := word == wire.Counted
 	l.uncounted, l.asks = !counted, false
-	if !counted && l.unbilled > 0 {
+	l.retried = l.retried && !counted
+	if !counted && (l.unbilled > 0 || l.retried) {
 		rp.tellLack(c)
 	}
 	if counted || word == wire.CutShort && l.unbilledSince <= rp.fullAt { // Too little is the better error.

@@ -364,17 +364,30 @@ func TestADeadBystanderPutsNoSmallCoflowsWatermarksIntoTheLog(t *testing.T) {
 	}
 }
 
-// LT1. Only the agent's memory says which of its bytes no count has.
-func TestALateRetryIsBilledAlthoughItsReceiverRestartsBeforeItHearsALeader(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LT1", Symptom: "the ledger has 1000;"}) {
-		return
-	}
+// restartAfterALateRetry restarts the receiver before it has heard any leader.
+func restartAfterALateRetry(t *testing.T) (*billing, coflow.ID) {
 	b := newBilling(t, 2, time.Hour)
 	id := b.retryWhileCutOff(time.Second)
 	b.restart(b.hosts[1])
 	b.cut(false, 0, 1)
 	b.pass(4 * time.Second)
+	return b, id
+}
+
+// LT1. Only the agent's memory says which of its bytes no count has.
+func TestALateRetryIsBilledAlthoughItsReceiverRestartsBeforeItHearsALeader(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LT1", Symptom: "the ledger has 1000;"}) {
+		return
+	}
+	b, id := restartAfterALateRetry(t)
 	b.wantCount(id, 1000, 1200)
+}
+
+func TestACountThatLacksARetryWhoseReceiverHasRestartedIsNotExact(t *testing.T) {
+	b, id := restartAfterALateRetry(t)
+	if c, err := b.registry.Get(admin, id); err != nil || !c.LowerBound {
+		t.Errorf("a count of %d passes for exact (%v), and 1200 bytes were delivered", c.Service, err)
+	}
 }
 
 // billable returns those of a host's bytes that no count may ever take: a late retry's, or any if records soon go.

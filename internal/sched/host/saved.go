@@ -101,6 +101,7 @@ func (a *Acks) restoreCoflow(now coflow.Time, c *hostCoflow, acks []acklog.Entry
 	var failed []coflow.FlowKey
 	for _, ack := range acks {
 		a.log(now, c, ack)
+		c.late.retried = c.late.retried || ack.Attempt > 0 && ack.Receiver == a.self
 		key := coflow.FlowKey{Coflow: c.id, Flow: ack.Flow, Attempt: ack.Attempt}
 		switch {
 		case isReceived(ack): // Its writer may come back, and must not deliver it again.
