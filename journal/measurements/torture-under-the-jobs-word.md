@@ -33,17 +33,12 @@ Two earlier batches ran before the audit knew the new endings, and say nothing. 
 | --- | --- | --- |
 | 7585032 | `service_rollback` | In an outage of 67 s, both hosts of some flows lost their records, by a wipe and a rewind or a reboot (N30). Of four coflows that we looked at, two lack exactly such a flow, and the other two have such flows. |
 | 1586018, in place | `service_rollback` | RY1. A connection outlives its coflow, whose count has settled. The next leader counts it no further, so the flagged count lacks bytes from after the end. [Mended](../decisions/a-count-settles.md#reopening) since. |
-| 15850002, 15850017, 15850047 | `tenant_share` | Undeclared uplinks at 10:1 (G83). Each passes with its racks declared. |
-| 3585053 | `tenant_share`, by 2.8 s | RY2. Flows to a frozen agent time out, and one that is retried across a declared uplink gets a third of its share for 5 s. Both ports have reserved its bytes, and it waits for credit among its receiver's overdue flows. Why those are served late is not traced. |
-| 1586005, in place | `floor`, by 8% | RY3. It is one window on the sender's port, with no leader and while the receiver's agent is down. The grants in it are not traced. |
-| 7586009, in place | `progress`, 1.007 s | The port is cut to 2.5 Mbps and has no leader, as in T91. Not traced further. |
-| 7586016, 7586023, in place | `progress`, 1.6 and 1.5 s | A slice of 40% on a declared uplink of 10 Mbps or less, like RT1. Not traced further. |
-| 15860006, in place | `tenant_share` by 21 s, and `progress` | A slice of 40% behind undeclared uplinks, like G83. Not traced further. |
+| the others | `tenant_share`, `floor` or `progress` | They have since been [traced](ten-seeds-traced.md). |
 
 ## A seed that used to pass
 
 Seed 3320114 in place held `progress` with 0.93 s, and now stalls for 2.9 s. Its coflows used to wait for two hosts that are cut off for 11 minutes, and the run took 729 s. They now end, and it takes 235 s.
-When host 0 is cut to 2.5 Mbps it has 287 coflows, over twice what such a port can serve (T91). The seed is marked, and must pass without that one fault.
+When host 0 is cut to 2.5 Mbps it has 287 coflows, over twice what such a port can serve (T91). The seed is marked, and must pass without that one fault. [A later trace](ten-seeds-traced.md#seed-3320114) says where the crowd comes from.
 
 ## The headline figures
 
