@@ -94,6 +94,8 @@ type claim struct {
 	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.
 	busiest     coflow.Bytes // This is the most that its flows have had in their lane.Terms.
 
+	delivered *coflow.Bytes // This was its last measure for the bill, if it has one. See takeUnclaimed.
+
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
 	awaitsInbound bool
@@ -383,7 +385,10 @@ func (cl *claim) close() {
 	}
 	if !cl.isJudged() { // No later agent has to wait for these bytes.
 		cl.unsave()
-	} else if cl.noteKey != 0 {
+		return
+	}
+	cl.conn.bill()
+	if cl.noteKey != 0 {
 		_ = cl.save() // If the note stays as it was, the other agent tells the next one that the claim is closed.
 	}
 }

@@ -45,6 +45,8 @@ type connection struct {
 	obstructed bool        // The kernel had let it go at the last update.
 
 	pendingInjections injection
+
+	ahead coflow.Bytes // So many of its claims' bytes have been measured, and have yet to show in the kernel's totals.
 }
 
 // current returns the claim to which new bytes belong, or nil.

@@ -2,12 +2,15 @@ package inplace_test
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // U12. No leader hears of the bytes before the agent that has counted them is killed.
@@ -70,5 +73,74 @@ func (b *testbed) expectUsage(moved coflow.Bytes, patience time.Duration) {
 	defer cancel()
 	if err := b.AwaitUsage(ctx, moved); err != nil {
 		b.Error(err)
+	}
+}
+
+// The claim outlasts its release, since its last byte is unread.
+func TestUsageHasWhatFollowsAReleaseWhileItsClaimIsUnread(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(2))
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.server.Write([]byte{1, 2}))
+	must(p.client.Read(make([]byte, 1)))
+	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+	b.transfer(p.client, p.server, coflow.MB)
+	b.expectUsage(coflow.MB+2, 20*time.Second)
+	must(p.client.Read(make([]byte, 1)))
+	b.complete(cf)
+	p.close()
+	b.expectUsage(coflow.MB+2, 20*time.Second)
+}
+
+func TestUsageHasOnceWhatWasUnreadAtAClaim(t *testing.T) {
+	testenv.Long(t)
+	const size = 20 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	cf, p := b.register(), b.connect(0, 1)
+	must(p.server.Write(make([]byte, size)))
+	must(p.client.Write(make([]byte, size)))
+	b.expectUsage(2*size, 20*time.Second)
+	b.claim(p, cf)
+	must(io.ReadFull(p.client, make([]byte, size)))
+	must(io.ReadFull(p.server, make([]byte, size)))
+	b.transfer(p.server, p.client, 100)
+	p.close()
+	b.complete(cf)
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	b.expectUsage(2*size+100, 20*time.Second)
+}
+
+// The claim's own bytes are still under way at its release, in both directions, and others follow them. A packet that
+// arrives within the release's own look may go unbilled.
+func TestUsageHasNothingTwiceThatWasUnderWayAtARelease(t *testing.T) {
+	testenv.Long(t)
+	const size = 2 * coflow.MB
+	b := newTestbed(t, intercepting(2))
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	go p.server.Write(make([]byte, size))
+	go p.client.Write(make([]byte, size))
+	for half := range 2 {
+		for _, reader := range []io.Reader{p.client, p.server} {
+			must(io.CopyN(io.Discard, reader, int64(size/2)))
+		}
+		if half == 0 {
+			b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+		}
+	}
+	b.complete(cf)
+	p.close()
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	var billed coflow.Bytes
+	b.eventually("all but a packet is billed", func() bool {
+		billed = 0
+		for _, row := range must(b.Admin.Insight().GetUsage(b.ctx, new(apiv1.GetUsageRequest))).Rows {
+			billed += coflow.Bytes(row.Bytes)
+		}
+		return billed >= 2*size-1<<16
+	})
+	if billed > 2*size {
+		t.Errorf("%d bytes have moved, and the ledger has %d", 2*size, billed)
 	}
 }
