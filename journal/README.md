@@ -230,6 +230,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [The tests that changed since 0.3.0](measurements/the-tests-that-changed-since-0.3.0.md)
 - 2027-01-09 [What true answers cost](measurements/what-true-answers-cost.md)
 - 2027-01-09 [A second reader of tests, proofs and excuses](measurements/a-second-reader-of-tests-proofs-and-excuses.md)
+- 2027-01-09 [A second reader of the agents and the clients](measurements/a-second-reader-of-the-agents-and-clients.md)
 - 2027-01-09 [Rates in place, with grants that expire](measurements/rates-in-place-with-expiring-grants.md)
 - 2027-01-09 [A reader of the rules for ends, counts and grants](measurements/a-reader-of-the-rules-for-ends-counts-and-grants.md)
 - 2027-01-09 [A second reading of changed tests and four proofs](measurements/a-second-reading-of-changed-tests-and-four-proofs.md)

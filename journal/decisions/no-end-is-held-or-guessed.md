@@ -59,7 +59,7 @@ asyncio reads every end at once, so there the block watches the program's `Strea
 
 **`AcceptBroken` and a stream that was not ended.** The plan was that it excuses the reset. An old job that accepts breaks, writes and closes would then lose each upload and succeed. So it excuses only a connection that has had an answer since its last write.
 
-**An answer that a Go job leaves open and unread.** The block discards it, as the manual's example needs against a server that acknowledges. If the job has begun on that answer it has given it up, and the block now fails.
+**An answer that a Go job leaves open and unread.** The block discards it, as the manual's example needs against a server that acknowledges. If the job has begun on that answer it has given it up, and the block now fails. Otherwise it succeeds unverified: it first gave the word, which [a second reader](../measurements/a-second-reader-of-the-agents-and-clients.md) found wrong.
 
 **`forward --`** must outwait its command's connections, since netcat exits 0 with its upload still in the kernel. The agent's events stopped a second after the port was shut, so a request can now `linger`.
 
