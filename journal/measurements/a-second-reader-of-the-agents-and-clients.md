@@ -51,7 +51,7 @@ Three kinds of job hide their own failure, and could still complete:
 
 ## The changed checks
 
-None is rejected.
+This reader rejects none. A later reader rejected the longer time-out of Spark's rig (`d7f7980d`), which this one had passed over.
 
 | checks | verdict |
 | --- | --- |
@@ -67,9 +67,11 @@ None is rejected.
 | Bytes that an agent could not date make `port_capacity` void, and no breach. | Accepted, since void is no pass. |
 | The built-in audit lets one later connection make up for several that broke. | Loose, but it judges only our own loads' word. The outside audit pairs them. |
 | `TestACallersWordOutlivesTheLeader` downloads before the first seal. | Accepted. Its first order raced with that seal. |
+| The engines' giant is registered for connections, and a reboot after the last read must leave a doubt. | As strict. |
 
 Of the checks that an earlier reader had found weakened, these are restored: `count-unknowable` and its like in the built-in audit, the stalls of allocations, the sampling of `load/sent.go`, the panicking server (10 of 10), encryption in the audit's runs in place, and the marks of OE4, E8, RG5, QG4, QH2 and RG2. QJ2's test has no mark, and still takes the best of 20 against 12 ms, so it catches only a wait that always comes.
 
 ## Not read or not run
 
-The simulator, the coordinators, the cores and the benchmarks' peers were not read. Spark, Dask and Flink were read, and not run.
+The simulator, the coordinators, the cores and the benchmarks' peers were not read. Nor were the agent's Unix socket, its check of a port's users, or the reopening of counts, which came last. Spark, Dask and Flink were read, and not run.
+The manual's `forward -- curl`, `send -- COMMAND` and refusal of a pipe worked as written, as did a Python block with http.client.

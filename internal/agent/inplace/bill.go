@@ -66,7 +66,8 @@ func (c *connection) takeUnclaimed() coflow.Bytes {
 func (cl *claim) measureDelivered(st clamp.State) coflow.Bytes {
 	in := cl.arrived
 	if r := cl.receiver; r != nil {
-		if in = r.ruler.offset(st.Received, st.ReceivedTotal); r.finished {
+		in = r.ruler.offset(st.Received, st.ReceivedTotal)
+		if r.finished {
 			in = min(in, r.end())
 		}
 	}
