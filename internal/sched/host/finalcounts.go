@@ -88,7 +88,7 @@ func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	if !counted && (l.unbilled > 0 || l.retried) {
 		rp.tellLack(c)
 	}
-	if counted || word == wire.CutShort && l.unbilledSince <= rp.fullAt { // Too little is the better error.
+	if counted || word == wire.CutShort && (rp.full || l.unbilledSince <= rp.fullAt) { // Too little is the better error.
 		l.unbilled = 0
 	}
 }
