@@ -75,7 +75,7 @@ type rig struct {
 
 func start(t *testing.T, version string, o cluster.Options, conf Conf) rig {
 	leave := enter(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute+*havocFor)
+	ctx, cancel := context.WithTimeout(t.Context(), max(10*time.Minute, *havocFor)+5*time.Minute) // Nothing else bounds a job.
 	t.Cleanup(cancel)
 	o.Tenants = []config.Tenant{{Name: tenant, Weight: 1}, {Name: "hog", Weight: 1}}
 	var err error
