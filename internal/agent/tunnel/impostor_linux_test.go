@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,6 +60,24 @@ func TestNoClientSpeaksToAStrangerOnTheAgentsPort(t *testing.T) {
 				t.Errorf("the stranger was reached: %v; the caller was told %s", reached.Load(), told)
 			}
 		})
+	}
+}
+
+// Where systemd does not hold the port, a program that calls it unchecked would send that user its token.
+func TestNoOtherUserCanTakeAPortThatNothingHolds(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "U22", Symptom: "another user has listened", Parallel: true}) {
+		return
+	}
+	testenv.Need(t, "python3")
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "this test needs root, to act as another user")
+	}
+	b := newTestbed(t)
+	address := netip.MustParseAddrPort(must(b.TunnelAPI(0)))
+	must(b.Inject(b.ctx, fault.KillAgent, 0))
+	script := fmt.Sprintf("import os, socket; os.setuid(4242); socket.create_server((%q, %d))", address.Addr(), address.Port())
+	if exec.CommandContext(b.ctx, "python3", "-c", script).Run() == nil {
+		t.Errorf("another user has listened at %v", address)
 	}
 }
 
