@@ -1,6 +1,8 @@
 package inplace
 
 import (
+	"slices"
+
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -15,15 +17,56 @@ func (c *connection) bill() {
 	if !c.State().Has(clamp.Intercepted) {
 		return
 	}
-	unbilled := c.takeUnclaimed()
+	unbilled := c.takeUnderWay()
+	unbilled += c.takeUnclaimed()
 	if unbilled == 0 || c.interception == notIntercepted {
 		return
 	}
-	if cl := c.current(); cl != nil {
+	if cl := c.current(); cl != nil && cl.isUnclaimed() {
 		c.service.locked.Core().Bill(cl.Source, unbilled)
 	} else {
 		c.service.locked.Core().Bill(c.inferMembership().Source, unbilled)
 	}
+}
+
+// An underWay follows the unclaimed bytes that had been sent, and not yet delivered, when a program's claim began.
+type underWay struct {
+	billed  coflow.Bytes // The connection's bytes up to here are billed.
+	inbound *ruler       // It is nil until the other host has said where the claim's bytes begin.
+}
+
+// followUnderWay must come right after bill, for a claim that has just begun.
+func (cl *claim) followUnderWay() {
+	c := cl.conn
+	isFirst := !slices.ContainsFunc(c.claims, func(other *claim) bool { return other != cl && !other.isUnclaimed() })
+	if !cl.isUnclaimed() && isFirst && c.ahead == 0 && c.State().Has(clamp.Intercepted) {
+		cl.underWay = &underWay{billed: c.Billed()}
+	}
+}
+
+// takeUnderWay returns how many more of those bytes are known to be delivered: all bytes, less those since the claim's start.
+// The total is read first, so that any error is in the tenant's favour. From the claim's close on, takeUnclaimed has the rest.
+func (c *connection) takeUnderWay() (n coflow.Bytes) {
+	for _, cl := range c.claims {
+		u := cl.underWay
+		if u == nil {
+			continue
+		}
+		if cl.receiver != nil {
+			u.inbound = &cl.receiver.ruler
+		}
+		if u.inbound != nil {
+			before := c.Delivered()
+			st := c.State()
+			before -= max(u.inbound.offset(st.Received, st.ReceivedTotal), 0) + max(cl.sentOffset(clamp.Earlier(st.Acked, st.Written), st), 0)
+			n += max(before-u.billed, 0)
+			u.billed = max(u.billed, before)
+		}
+		if cl.closed {
+			cl.underWay = nil
+		}
+	}
+	return n
 }
 
 // takeUnclaimed returns the bytes delivered since the last call that are known to be no claim's. A closed claim lasts until its

@@ -95,6 +95,7 @@ type claim struct {
 	busiest     coflow.Bytes // This is the most that its flows have had in their lane.Terms.
 
 	delivered *coflow.Bytes // This was its last measure for the bill, if it has one. See takeUnclaimed.
+	underWay  *underWay     // See bill.go. It is nil once the claim is closed.
 
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
@@ -311,6 +312,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, err
 	}
 	cl.closed = false
+	cl.followUnderWay()
 	cl.Established = !t.Ours
 	cl.Mark = core.Counts.NewNumber(c.service.locked.Now(), ticket)
 	err = cl.save()

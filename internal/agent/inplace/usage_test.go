@@ -67,6 +67,22 @@ func TestUsageHasEachByteOnceThroughClaimsAndRestarts(t *testing.T) {
 	b.expectUsage(3*coflow.MB, time.Minute)
 }
 
+// The program writes on at once, so the claim begins with bytes under way.
+func TestUsageHasOnceWhatWasUnderWayAtAClaim(t *testing.T) {
+	testenv.Long(t)
+	const size = 4 * coflow.MB
+	b := newTestbed(t, intercepting(2))
+	cf, p := b.register(), b.connect(0, 1)
+	go p.server.Write(make([]byte, size))
+	must(io.ReadFull(p.client, make([]byte, size/2)))
+	b.claim(p, cf)
+	must(io.ReadFull(p.client, make([]byte, size/2)))
+	p.close()
+	b.complete(cf)
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	b.expectUsage(size, 20*time.Second)
+}
+
 func (b *testbed) expectUsage(moved coflow.Bytes, patience time.Duration) {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)

@@ -26,7 +26,11 @@ That left a hole. The receiving agent billed these bytes, so nobody billed what 
 The guess that "the kernel forgets a connection that ends meanwhile" was wrong: only an agent frees a slot. So all that a successor lacks is how much has been billed, and a pinned array that no program reads keeps that.
 The tests used to allow a tenth too little. They now demand the exact number, with either agent down, or both.
 
-**Limits.** A kill loses what was billed in the last quarter of a second. Unclaimed bytes that are under way while a program's claim begins or drains are billed to nobody. Neither can bill a byte twice.
+**Limits.** A kill loses what was billed in the last quarter of a second. It cannot bill a byte twice.
+
+**Bytes under way at a claim.** We first accepted that these go unbilled, as a round trip's worth. A second reader measured 3 to 44 KB of 4 MB, in 10 of 20 runs, and that is a wrong answer all the same.
+The claim's two rulers say where its bytes begin. So the bytes before it are the connection's total less the claim's offsets, and the opener bills those as they arrive. The total lags by a packet, so the figure only rises to the truth.
+`TestUsageHasOnceWhatWasUnderWayAtAClaim` then passed 20 of 20 runs with the exact bytes. A restart of the opener's agent within that round trip still loses them, like its last quarter of a second.
 
 ## A Service with one port listed
 
