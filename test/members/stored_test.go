@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -153,7 +154,67 @@ func (s *site) expectAllThatWasShownBy(release string) {
 	for command, then := range shown {
 		var now any
 		s.must(json.Unmarshal([]byte(s.run(strings.Fields(command+" --json")...)), &now))
+		switch command {
+		case "list":
+			allowEndingsBySeal(now, then)
+		case "host list":
+			allowMoreEnded(now, then, s.countEndingBySeal(release))
+		}
 		s.expectToInclude(command, now, then)
+	}
+}
+
+// A sealed coflow of connections waits for no host, so it ends about a second after the coordinator's start. Whether a command
+// sees it before or after that depends on the machine's speed. endingsBySeal gives the endings that such a stored coflow may have.
+func endingsBySeal(stored map[string]any) []any {
+	name, _ := stored["name"].(string)
+	switch {
+	case stored["state"] != "active" || stored["sealed"] != true || !strings.Contains(name, "tunnel-"):
+		return nil
+	case name == "tunnel-held": // Only its seal has the word.
+		return []any{"complete"}
+	case name == "tunnel-sealed": // Its connection was lost.
+		return []any{"unverified", "failed"}
+	}
+	return []any{"unverified"}
+}
+
+func objectsIn(answer any, key string) (objects []map[string]any) {
+	items, _ := answer.(map[string]any)[key].([]any)
+	for _, item := range items {
+		objects = append(objects, item.(map[string]any))
+	}
+	return objects
+}
+
+func allowEndingsBySeal(now, then any) {
+	listed := objectsIn(now, "coflows")
+	for i, stored := range objectsIn(then, "coflows") {
+		if i < len(listed) && slices.Contains(endingsBySeal(stored), listed[i]["state"]) {
+			stored["state"] = listed[i]["state"]
+		}
+	}
+}
+
+func (s *site) countEndingBySeal(release string) (byTenant map[any]float64) {
+	var shown map[string]any
+	s.must(json.Unmarshal(s.read(stored(release, "shown.json")), &shown))
+	byTenant = map[any]float64{}
+	for _, c := range objectsIn(shown["list"], "coflows") {
+		if endingsBySeal(c) != nil {
+			byTenant[c["tenant"]]++
+		}
+	}
+	return byTenant
+}
+
+// allowMoreEnded lets at most so many of each tenant's coflows have passed from the active ones to the ended ones.
+func allowMoreEnded(now, then any, most map[any]float64) {
+	listed := objectsIn(now, "tenants")
+	for i, tenant := range objectsIn(then, "tenants")[:min(len(listed), len(objectsIn(then, "tenants")))] {
+		was, is := tenant["coflows"].(map[string]any), listed[i]["coflows"].(map[string]any)
+		moved := min(max(was["active"].(float64)-is["active"].(float64), 0), most[tenant["name"]])
+		was["active"], was["ended"] = was["active"].(float64)-moved, was["ended"].(float64)+moved
 	}
 }
 
