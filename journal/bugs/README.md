@@ -160,6 +160,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A held close fails a pool's request (QJ2, open)](tunnels/a-held-close-fails-a-pools-request.md)
 - 2027-01-09 [A server that stopped in good order failed its block (QG4, open)](tunnels/a-server-that-stopped-in-good-order-failed-its-block.md)
 - 2027-01-09 [A new agent's first greeting blamed a leader that it had not asked](tunnels/a-new-agents-greeting-blamed-the-leader.md)
+- 2027-01-10 [A forgotten coflow cuts off the connections of hosts that had left before it (RL1, open)](tunnels/a-forgotten-coflow-cuts-off-its-connections.md)
 
 ## Connections in place
 
@@ -266,6 +267,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [The slice kept an uplink's probes waiting for a minute (RT1)](in-place/the-slice-emptied-an-uplinks-probes.md)
 - 2027-01-09 [Linux 6.6 refused the programs (W4)](in-place/linux-6-6-refused-the-programs.md)
 - 2027-01-09 [A late look dated many bytes at one instant](in-place/a-late-look-dated-many-bytes-at-once.md)
+- 2027-01-10 [The gate and the kernel both paid a floor (RY3)](in-place/the-gate-and-the-kernel-both-paid-a-floor.md)
+- 2027-01-10 [The rest of a grant voided a unit probe (SH1)](in-place/the-rest-of-a-grant-voided-a-unit-probe.md)
 
 ## Clients and commands
 
@@ -709,6 +712,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OE2: In place, `explain` blamed the network for a slow reader](scheduling/explain-blamed-the-network-for-a-slow-reader.md)
 - 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
 - 2027-01-09 [A starved flow waits just over 10 s (RG6, open)](scheduling/a-starved-flow-waits-just-over-10-s.md)
+- 2027-01-10 [New flows stopped a slow path's clock (RY2)](scheduling/new-flows-stopped-a-slow-paths-clock.md)
 
 ## Counts and endings of coflows
 

@@ -25,7 +25,7 @@ Two of the mends were wrong at first.
 ### Still open
 
 - **Bytes that are under way when a busy, unclaimed connection is claimed can go unbilled.** That was 3 to 44 KB of 4 MB, in 10 of 20 runs. It has no marked test, since that would rest on luck.
-- A Python job that drives TLS by itself, with `wrap_bio`, can read to the closing message unseen. So can a Go job whose server pads its alerts. Both are by reading.
+- A Python job that drives TLS by itself, with `wrap_bio`, can read to the closing message unseen. So can a Go job whose server pads its alerts. Both are by reading (RL2).
 - A Go block still gives the word after it has discarded up to 128 bytes of TLS or HTTP/2, which it takes for a goodbye.
 
 ## The proofs
