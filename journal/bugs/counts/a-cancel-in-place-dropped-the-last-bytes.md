@@ -15,6 +15,7 @@ Those counts were flagged as lower bounds, and no test asked for more.
 | --- | --- |
 | Let the watermarks rise after a cancel. | Every flow's end would have to keep the final count from settling, as those of a finished coflow do. |
 
-Bytes that arrive between that look and the reset can still be missed, so the flag stays.
+**What is left.** Bytes that arrive between that look and the reset are still missed, so the flag stays. In the same load, 2 of 133 counts then lacked 4 and 6 kB, and in later runs on crowded cores up to 16 kB.
+That has no test, since it rests on when the agents run. The other option would close it.
 
 **Test.** `TestACancelledCoflowsCountHasWhatWasReadBeforeTheCancel`.
