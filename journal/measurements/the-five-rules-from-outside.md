@@ -3,7 +3,7 @@
 2027-01-09
 
 A second reader, who wrote none of the code under test, recorded what clients sent and got back while nodes failed under load. It then checked the record against [each promise](../../docs/promises.md).
-It found no wrong byte, no short clean end, and no `complete` that came early or without the job's word. It found three faults in counts, one in `forward` and one in elections.
+It found no wrong byte, no short clean end, and no `complete` that came early or without the job's word. It found three faults in counts, one in `forward`, one in elections, and two windows just above the floor.
 
 ## What ran
 
@@ -39,6 +39,7 @@ The leader was killed, paused, cut off, or brought back with an empty or an old 
 | `86cd6878` | nothing in place, coordinators and agents | 1,469 | 12 | none |
 | `4561cc73` | all jobs and faults | 1,249 | 19 | OU2 once |
 | `56257132` | all jobs but unclaimed ones and cancels; cuts and failovers | 1,343 | 23 | none |
+| `64bcb2ed` | all jobs and faults | 1,816 | 30 | `floor` twice |
 
 The machine had a load average of 40 to 220 on 32 cores, and these runs had four of them. A check of time is void if a sleeping probe overslept by more than 100 ms within it, or in the second before.
 **The checker noticed each of 24 faults that we planted in a record,** such as a completion 300 ms early, a word 1 s late, a named attempt that never ran, and a count or a bill that is off by one byte.
@@ -58,7 +59,7 @@ Three reports in the runs above were the checker's own faults. It had dated an a
 
 These cases are within what [the reference](../../docs/reference/coordinator-api.md#endings-during-an-outage) describes:
 
-- Five failed blocks or forwards were not cancelled, because their own agent was down. Three were Python's, which has no other way to the leader. One was Go's and one a `forward`, while no leader answered for 5 s. Their coflows stayed active, and so did the callers who shared a name with one. We did not wait for the idle time-out.
+- Eight failed blocks or forwards were not cancelled, because their own agent was down. Six were Python's, which has no other way to the leader. One was Go's and one a `forward`, while no leader answered for 5 s. Their coflows stayed active, and so did the callers who shared a name with one. We did not wait for the idle time-out.
 - One block that was told `delivered` lost its seal when its agent was wiped during an outage.
 - One connection opened in an outage, under the ticket of a coflow that had been cancelled before its hosts heard of it. It moved 1.95 MB until the leader was back, and was then reset. The count stayed 0, and was flagged again. The record cannot show whether `usage` has those bytes.
 - Over 200 of about 6,400 nameless registrations waited for over a second, one for 91 s. Those that we traced began in an outage, on a cut-off host, or just after an outage. The quota's slots would explain that, but a client cannot see them.
@@ -74,7 +75,7 @@ The numbers are checks in the first 15 runs. **Held** covers only the part that 
 | `registration_durable` | held | 15,136 coflows and 275,844 answers. We checked each coflow's order of answers, and searched for no linearization. No power was cut. |
 | `service_rollback` | **broken** by OU2, 3 kB in one coflow | Otherwise it held in 9,624 counts after a failover. None of 248,461 fell or exceeded what was sent. All 27,383 withheld counts said why. For 490 of those, whether a host was unheard is void. |
 | `port_capacity` | held | New payload in place peaked at 103.7% of a port in 100 ms. With the agents' links, their framing and messages, it peaked at 109.6%, which says nothing of grants. |
-| `floor` | held for ports | 51.0% at most in place, within the tolerance. Single flows are unchecked. |
+| `floor` | **broken** twice in the last run | One ingress port took 52.3% and 52.4% in place, where 52% is allowed. That is about one packet too many, and the probes saw no stall. It looks like U30, but we did not trace it. In the other runs it was 51.3% at most. Single flows are unchecked. |
 | `progress` | held | 14,598 coflows; the longest stall was 0.79 s, less any stall of the machine |
 | `tenant_share` | held | 3,689 windows of 60 s, for endless flows only |
 | `no_silent_drop` | held below the limits | Every ticket's coflow appeared. Queues and refusals are unchecked. |
@@ -86,16 +87,18 @@ The numbers are checks in the first 15 runs. **Held** covers only the part that 
 | P13 | held for tickets in an outage |
 | P14 | held for 607 files, but their syncs are unchecked |
 | Endings: P15, P17, P18, P19, P21, P120, P140, P141, P142, P143 | held. No ending changed in 160,284 answers, and none of 1,067 directions that outlived a seal was cut off. |
+| P141, P107 | RL1 needs a forgotten coflow, and these runs had none |
 | P121 | held: no sound job failed unless one of its processes died |
 | The registry: P22, P23, P25, P26, P27, P28, P29, P148 | held |
 | P30, P31 | **broken** by OU4 on starved cores, and otherwise held |
 | P37 | as `service_rollback` |
 | Counts: P38, P39, P40, P101, P102 | held from `48173399` on, for coflows whose agents lived |
 | P144, P149 | **broken** by LT1, and P149 also by OU2. No byte was billed twice. |
-| P42, P47, P49, P50, P51, P53, P70, P71, P151 | held, as far as the table above says |
+| P49 | **broken**, as `floor` |
+| P42, P47, P50, P51, P53, P70, P71, P151 | held, as far as the table above says |
 | P147 | undecided, as the slow registrations above |
 | Connections: P55, P56, P57, P58, P67, P69, P107 | held |
-| P66 | held, but for the cancel of a block whose own agent is down |
+| P66 | held without TLS, but for the cancel of a block whose own agent is down |
 | P72 | held for the reset |
 | P84 | held |
 | P155, P157 | held for bytes, and for never ending as complete |
