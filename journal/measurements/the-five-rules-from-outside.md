@@ -52,7 +52,7 @@ Three reports in the runs above were the checker's own faults. It had dated an a
 | ID | what the record showed | now |
 | --- | --- | --- |
 | OU1 | A retry ran after its count had settled, while its receiver heard no leader. After the failover the count passed for exact without it, as with 331,350 of 662,700 bytes, and `usage` lacked it. A flagged count of a cut-off host had 8,288 of 96,421. | [Mended](../decisions/a-count-settles.md#reopening) in `48173399` |
-| LT1 | The same, but the receiver's agent got SIGTERM 0.15 s after the retry. The count passed for exact with 3,862 of 7,717 bytes. | Open |
+| LT1 | The same, but the receiver's agent got SIGTERM 0.15 s after the retry. The count passed for exact with 3,862 of 7,717 bytes. | Open. Since `8a4f1456` the next agent flags the count, if its disk has the retry. |
 | OU2 | A cancel in place dropped bytes that had been read from the count and `usage`. The count was flagged. | [Mostly mended](../bugs/counts/a-cancel-in-place-dropped-the-last-bytes.md). Counts still lacked 3 to 16 kB. |
 | OU3 | A `forward --` that could not open its port left those who shared its name waiting. | [Mended](../bugs/clients/a-forward-that-never-ran-kept-others-waiting.md) |
 | OU4 | On starved cores, three running members elected no leader for a minute. | [Open](../bugs/log/slow-handshakes-leave-no-leader.md) |

@@ -32,6 +32,8 @@ The tests used to allow a tenth too little. They now demand the exact number, wi
 The claim's two rulers say where its bytes begin. So the bytes before it are the connection's total less the claim's offsets, and the opener bills those as they arrive. The total lags by a packet, so the figure only rises to the truth.
 `TestUsageHasOnceWhatWasUnderWayAtAClaim` then passed 20 of 20 runs with the exact bytes. A restart of the opener's agent within that round trip still loses them, like its last quarter of a second.
 
+**Still short (RL3).** Five connections that were busy both ways were each claimed, released and claimed again, with no fault. Their bill lacked 81 KB of 40 MB. A release drops what arrives within its own look, and a claim that begins while another drains is not followed. We did not trace which it was. It has no marked test, since that would rest on luck.
+
 ## A Service with one port listed
 
 It ran free, unseen. With only its `port` listed, the agent took it for a server outside the cluster. With only its `targetPort`, the kernel never looked at the SYN-ACK.
