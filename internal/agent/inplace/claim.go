@@ -94,8 +94,7 @@ type claim struct {
 	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.
 	busiest     coflow.Bytes // This is the most that its flows have had in their lane.Terms.
 
-	delivered *coflow.Bytes // This was its last measure for the bill, if it has one. See takeUnclaimed.
-	underWay  *underWay     // See bill.go. It is nil once the claim is closed.
+	part claimedPart
 
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
@@ -312,7 +311,6 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 		return nil, err
 	}
 	cl.closed = false
-	cl.followUnderWay()
 	cl.Established = !t.Ours
 	cl.Mark = core.Counts.NewNumber(c.service.locked.Now(), ticket)
 	err = cl.save()
@@ -389,7 +387,6 @@ func (cl *claim) close() {
 		cl.unsave()
 		return
 	}
-	cl.conn.bill()
 	if cl.noteKey != 0 {
 		_ = cl.save() // If the note stays as it was, the other agent tells the next one that the claim is closed.
 	}
@@ -473,7 +470,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 		return false
 	}
 	s := cl.conn.service
-	cl.conn.bill()
+	cl.billLast()
 	cl.answer(ErrBroken)
 	cl.failure = cmp.Or(cl.failure, cl.doubted)
 	close(cl.over)

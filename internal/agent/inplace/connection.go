@@ -46,7 +46,7 @@ type connection struct {
 
 	pendingInjections injection
 
-	ahead coflow.Bytes // So many of its claims' bytes have been measured, and have yet to show in the kernel's totals.
+	unbilled coflow.Bytes // It is negative while more has been subtracted for claims than the totals show. See bill.go.
 }
 
 // current returns the claim to which new bytes belong, or nil.

@@ -131,6 +131,7 @@ func (r *receiver) Finished() {
 	}
 	r.finished = true
 	r.Announced() // The end may have come with an Open on a new link, of which the receiver hears nothing.
+	cl.conn.bill()
 	r.overdueAt = cl.conn.service.locked.Now() + stragglerPatience
 	cl.conn.Refresh()
 	if !cl.conn.State().Has(clamp.FinSeen) && !r.gone && !(cl.Ours && cl.isJudged()) {

@@ -83,6 +83,32 @@ func TestUsageHasOnceWhatWasUnderWayAtAClaim(t *testing.T) {
 	b.expectUsage(size, 20*time.Second)
 }
 
+// Both programs write all the time, so each claim begins and ends with bytes under way.
+func TestUsageIsExactThroughClaimsAndReleasesOfABusyConnection(t *testing.T) {
+	testenv.Long(t)
+	const rounds, part = 3, 400 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	for range rounds {
+		first, second, p := b.register(), b.register(), b.connect(0, 1)
+		go p.server.Write(make([]byte, 4*part))
+		go p.client.Write(make([]byte, 4*part))
+		for _, change := range []func(){
+			func() { b.claim(p, first) },
+			func() { b.check(b.caller(0).Release(b.ctx, p.claimFor(first))) },
+			func() { b.claim(p, second) },
+			p.close,
+		} {
+			must(io.CopyN(io.Discard, p.client, int64(part)))
+			must(io.CopyN(io.Discard, p.server, int64(part)))
+			change()
+		}
+		b.sealWithWord(first)
+		b.sealWithWord(second)
+	}
+	b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+	b.expectUsage(rounds*8*part, 20*time.Second)
+}
+
 func (b *testbed) expectUsage(moved coflow.Bytes, patience time.Duration) {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)

@@ -29,8 +29,17 @@ The tests used to allow a tenth too little. They now demand the exact number, wi
 **Limits.** A kill loses what was billed in the last quarter of a second. It cannot bill a byte twice.
 
 **Bytes under way at a claim.** We first accepted that these go unbilled, as a round trip's worth. A second reader measured 3 to 44 KB of 4 MB, in 10 of 20 runs, and that is a wrong answer all the same.
-The claim's two rulers say where its bytes begin. So the bytes before it are the connection's total less the claim's offsets, and the opener bills those as they arrive. The total lags by a packet, so the figure only rises to the truth.
-`TestUsageHasOnceWhatWasUnderWayAtAClaim` then passed 20 of 20 runs with the exact bytes. A restart of the opener's agent within that round trip still loses them, like its last quarter of a second.
+The same reader had found that nothing at all was billed while a released claim waited for one unread byte.
+
+| design | short, with no fault |
+| --- | --- |
+| Discard what moves while a program's claim exists | up to everything after a release |
+| Also subtract a closed claim's bytes, from a first measure at its close | 3 to 44 KB of 4 MB, at the claim's start |
+| Also follow the bytes before the claim's start | 81 KB of 40 MB, at releases and second claims |
+| **Subtract each claim's part from its start, and wait while that is unknown** | **0 of 40 MB, also if the server's agent is killed** |
+
+The first three each threw bytes away at a border, and each patch moved the border. The last is one rule, and is shorter than the two before it.
+Only a claim that an earlier agent began, or that the other host never answered, still forgoes bytes. With the opener's agent killed five times in 4 s of traffic, 7 to 9 MB of 40 were not billed, as the last quarter second before each kill is not.
 
 **Still short (RL3).** Five connections that were busy both ways were each claimed, released and claimed again, with no fault. Their bill lacked 81 KB of 40 MB. A release drops what arrives within its own look, and a claim that begins while another drains is not followed. We did not trace which it was. It has no marked test, since that would rest on luck.
 

@@ -44,8 +44,8 @@ func (k *Kernel) openBilled() error {
 	return err
 }
 
-// Delivered returns how many bytes TCP has delivered, in both directions. It can lag by a packet. This host must have opened the connection.
-func (c *Conn) Delivered() coflow.Bytes {
+// delivered returns how many bytes TCP has delivered, in both directions. It can lag by a packet. This host must have opened the connection.
+func (c *Conn) delivered() coflow.Bytes {
 	st := c.State()
 	delivered := coflow.Bytes(st.AckedTotal+st.ReceivedTotal) - 1 // TCP counts the SYN, and each FIN.
 	if st.Has(FinSeen) {
@@ -57,16 +57,13 @@ func (c *Conn) Delivered() coflow.Bytes {
 	return delivered
 }
 
-// Billed returns how far TakeUnbilled has come.
-func (c *Conn) Billed() coflow.Bytes { return c.kernel.billed[c.Number].bytes }
-
-// TakeUnbilled returns how many bytes have been Delivered since any agent last called it.
+// TakeUnbilled returns how many bytes have been delivered since any agent last called it.
 func (c *Conn) TakeUnbilled() coflow.Bytes {
 	entry := &c.kernel.billed[c.Number]
 	if generation := atomic.LoadUint32(&c.slot.Generation); entry.generation != generation {
 		*entry = billedEntry{generation: generation}
 	}
-	unbilled := max(c.Delivered()-entry.bytes, 0)
+	unbilled := max(c.delivered()-entry.bytes, 0)
 	entry.bytes += unbilled
 	return unbilled
 }
