@@ -151,6 +151,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Granting in the kernel, so that no byte waits for a process](decisions/in-band.md)
 - 2027-01-08 [What a claim costs](decisions/what-a-claim-costs.md)
 - 2027-01-08 [A process for each host's tasks](decisions/a-process-for-each-host.md)
+- 2027-01-09 [An honest test bed: the best peers, and jobs that act as connectors do](decisions/an-honest-test-bed.md)
 - 2027-01-08 [Signals were charged as data](decisions/signals-charged-as-data.md)
 - 2027-01-08 [What a slow port wastes on connections in place](decisions/what-a-slow-port-wastes.md)
 - 2027-01-08 [Blocks in place](decisions/blocks-in-place.md)
