@@ -19,8 +19,8 @@ import (
 // so with SetLinger(0). The methods of a tls.Conn on top of it only write TLS's closing message, so call this CloseWrite too.
 //
 // A server that fails closes like one that has finished. So a job that reads to the end of a server's stream must check what
-// it got, and call Scope.ConfirmReceived. Without that call the coflow is also Unverified if the job may have come to TLS's
-// closing message, or has left an answer for the block to discard.
+// it got, and call Scope.ConfirmReceived. Without that call the coflow is also Unverified if a connection has carried TLS,
+// which hides its end, or the job has left any byte for the block to discard.
 //
 // A connection whose write outlasts the job by a second is reset. An io.Copy counts as one write, so a proxy must call
 // CloseWrite before it stops its copy. Scope.DialContext says how a library's connections end.
@@ -42,14 +42,11 @@ type Conn struct {
 	reading    bool  // The last read has not returned, or was cut off by the connection's close.
 	readFailed bool  // It has timed out or met a reset, and nothing has been written since.
 	framed     bool  // It began as TLS or HTTP/2 do, which send messages of their own at any time.
-	sentAlert  bool  // The last write was one record that looks like TLS's closing message.
-	alertOnly  bool  // Nothing else is unanswered.
+	alertOnly  bool  // The last write looks like TLS's closing message, and nothing else is unanswered.
 	abortive   bool  // The job has asked for a reset, with SetLinger(0).
 	wasReset   bool  // by its peer
 	whyReset   error // by this end
 	discarded  int64 // So many of the server's bytes have been dropped.
-
-	records *recordScanner // of the server's stream, if this end has begun as TLS does
 
 	discarding sync.Mutex // held until discarded is up to date
 
@@ -98,6 +95,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.scope.noteServersEnd(c)
 	}
 	c.noteReset(err)
+	c.noteTLS(p[:n])
 	c.locked(func() {
 		if !errors.Is(err, net.ErrClosed) {
 			c.reading, c.readFailed = false, err != nil && err != io.EOF
@@ -105,16 +103,19 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if n > 0 {
 			c.reads, c.unanswered = c.reads+1, 0
 		}
-		// A reader of TLS stops at the closing message, short of TCP's end. One that answers a library's own cuts nothing short.
-		if c.records != nil && c.records.passesAlert(p[:n]) && !(c.library && c.sentAlert) {
-			c.scope.unsure.Store(true)
-		}
 	})
 	return n, err
 }
 
 // WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
+
+// noteTLS withholds the receivers' word, since a reader of TLS stops at a closing message that the block cannot see.
+func (c *Conn) noteTLS(p []byte) {
+	if isHello(p) {
+		c.scope.unsure.Store(true)
+	}
+}
 
 func (c *Conn) noteReset(err error) {
 	if errors.Is(err, syscall.ECONNRESET) {
@@ -127,14 +128,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) == 0 { // This makes up for no write that has failed.
 		return c.TCPConn.Write(p)
 	}
+	c.noteTLS(p)
 	own := false // It is no part of a request.
 	c.locked(func() {
-		if c.reads == 0 && c.records == nil && c.stream == empty && isHandshake(p) {
-			c.records = new(recordScanner)
-		}
 		c.framed = c.framed || c.stream == empty && (isHandshake(p) || c.library && bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")))
-		c.sentAlert = c.framed && mayBeAlert(p)
-		c.alertOnly = c.sentAlert && c.unanswered == 0
+		c.alertOnly = c.framed && mayBeAlert(p) && c.unanswered == 0
 		own = c.framed && (isHandshake(p) || c.alertOnly)
 	})
 	n, err := c.watch(own, func() (int64, error) {
@@ -146,7 +144,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // ReadFrom is as in TCP. The whole copy counts as one write.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
-	c.locked(func() { c.sentAlert, c.alertOnly = false, false })
+	c.locked(func() { c.alertOnly = false })
 	return c.watch(false, func() (int64, error) { return c.TCPConn.ReadFrom(r) })
 }
 

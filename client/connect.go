@@ -239,9 +239,9 @@ func whyBroken(events *json.Decoder, symptom error) error {
 // has failed, and the last request has had an answer. For a library that expects no answer, wrap the Conn so that Close
 // calls CloseWrite first. That ends a failed request cleanly too.
 //
-// Two things happen to a library's sound connections and to its broken ones alike: it reads the server's end, or its closing
-// message of TLS meets a server that has hung up. Client.Coflow then succeeds, but leaves the coflow Unverified unless the
-// job calls ConfirmReceived.
+// Two things happen to a library's sound connections and to its broken ones alike: it reads the server's end, or leaves
+// bytes unread. TLS hides which it was. After any of these Client.Coflow succeeds, but leaves the coflow Unverified unless
+// the job calls ConfirmReceived.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

@@ -258,12 +258,6 @@ func (c *Conn) isResetByPeer() bool {
 	return c.wasReset
 }
 
-// hasDiscardedAnswer reports whether the block has dropped more than a protocol's goodbye, or the handshake of a library's
-// spare connection. It needs the lock.
-func (c *Conn) hasDiscardedAnswer() bool {
-	return c.discarded > 0 && !(c.framed && (c.discarded <= maxControl || c.library && c.stream == empty))
-}
-
 // judge tells the Scope how the connection has ended, given the agent's verdict.
 func (c *Conn) judge(broken error) {
 	if broken == nil { // All has been read, but perhaps by discard.
@@ -274,7 +268,7 @@ func (c *Conn) judge(broken error) {
 	why, alertOnly := c.whyReset, c.library && c.alertOnly && !c.readFailed
 	wanted := c.reading || c.reads > 0 && c.unanswered == 0 // The job has asked for an answer, or has begun on one.
 	stolen := wanted && c.discarded > 0 && !((c.library || c.framed) && c.discarded <= maxTrailer)
-	unread := c.hasDiscardedAnswer()
+	unread := c.discarded > 0
 	c.mu.Unlock()
 	switch {
 	case broken == nil && stolen:

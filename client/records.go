@@ -1,7 +1,8 @@
 package client
 
 // A block cannot read TLS, but each record's header is in clear. It shows whether the record is a step of the handshake, and
-// whether it may be an alert, such as the closing message.
+// whether it may be an alert, such as the closing message. That spares a sound job a failure, and never earns the receivers'
+// word: a padded alert looks like data.
 
 const recordHeader = 5
 
@@ -9,6 +10,13 @@ const recordHeader = 5
 func isHandshake(p []byte) bool {
 	const changeCipher, handshake = 20, 22
 	return len(p) > 1 && (p[0] == changeCipher || p[0] == handshake) && p[1] == 3
+}
+
+// isHello reports whether p begins with the first message of a handshake, which may follow an exchange in clear text.
+func isHello(p []byte) bool {
+	const clientHello, serverHello = 1, 2
+	return len(p) > recordHeader+1 && isHandshake(p) && p[2] <= 4 &&
+		(p[recordHeader] == clientHello || p[recordHeader] == serverHello) && p[recordHeader+1] == 0
 }
 
 // mayBeAlert reports whether p looks like one record that holds an alert.
@@ -23,24 +31,3 @@ func mayHeadAlert(header []byte) bool {
 }
 
 func bodySize(header []byte) int { return int(header[3])<<8 | int(header[4]) }
-
-// A recordScanner follows a stream of records from its first byte.
-type recordScanner struct {
-	header [recordHeader]byte
-	filled int // So much of the next header has passed.
-	body   int // So much of the last record is yet to pass.
-}
-
-// passesAlert takes the stream's next bytes, and reports whether they complete the header of what may be an alert.
-func (s *recordScanner) passesAlert(p []byte) (found bool) {
-	for len(p) > s.body {
-		n := copy(s.header[s.filled:], p[s.body:])
-		p, s.body, s.filled = p[s.body+n:], 0, s.filled+n
-		if s.filled == recordHeader {
-			found = found || mayHeadAlert(s.header[:])
-			s.body, s.filled = bodySize(s.header[:]), 0
-		}
-	}
-	s.body -= len(p)
-	return found
-}

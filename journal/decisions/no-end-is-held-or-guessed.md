@@ -46,9 +46,11 @@ The tracepoint for a program that dies with its socket open stays, since it need
 | A plain TCP close. | Not built. A job that swallows a failed upload's error would complete. |
 | **Clean if it is idle: nothing has failed, and something was read after the last request.** | Chosen. TLS's handshake and closing message count as no request, nor does a write of up to 128 bytes on TLS or HTTP/2. A first version bounded their sum, and failed a slow reader of HTTP/2, whose window updates follow its last read. |
 
-That looks at bytes, which [lost data before](an-end-needs-a-word-or-no-reader.md). The difference is that it only takes away from a plain close, and that `DialContext` asks for a protocol that marks its ends. A library that gives up after part of an answer, or after TLS's tickets, still closes as in TCP. If its job hides that error, the agents have seen every written byte read, and the coflow completes.
+That looks at bytes, which [lost data before](an-end-needs-a-word-or-no-reader.md). The difference is that it only takes away from a plain close, and that `DialContext` asks for a protocol that marks its ends. A library that gives up after part of an answer, or after TLS's tickets, still closes as in TCP. If its job hides that error, the agents have seen every written byte read, and in clear text the coflow completes.
 
 net/http reads a server's end when an idle connection times out, and also when only that end marks a body. Failing the block would break sound jobs at random, and trusting it would complete a truncated download. So the block succeeds, and its coflow is unverified. The same goes for a break after the closing message alone, which HTTPS without keep-alives meets often.
+
+**TLS earns no word.** A Go block first followed the records' headers, and gave the word unless one looked like an alert. It also took up to 128 discarded bytes of TLS or HTTP/2 for a goodbye. Both were guesses: an alert can be padded, and "no room" is shorter than that. A Python job with `wrap_bio` read to the closing message unseen. Tests showed each of those blocks complete. Now a discarded byte, or a handshake above the socket, leaves the block a success and its coflow unverified. That costs every Go job with HTTPS a call of `ConfirmReceived`. Python's `wrap_socket` and asyncio's streams keep the word, since the block sees their reads above TLS. A handshake through Python's bare descriptor still goes unseen (RL2).
 
 **urllib3's full pool** closes a spare connection while it handles `queue.Full`. Without the stack, that looks like a job whose own queue is full. It is reset, and if it had its answer the block succeeds unverified.
 

@@ -19,14 +19,14 @@ Each was shown by a test that failed first.
 
 Two of the mends were wrong at first.
 
-- The scan of records took a server's reply to a library's own closing message for an end, if a frame of HTTP/2 was unanswered. That cost 2 of 116 runs of `TestBusyHTTPCompletesAGoBlockWithNoWord` their word. `TestAReplyToALibrarysClosingMessageCostsNoWord` stages it.
+- The scan of records took a server's reply to a library's own closing message for an end, if a frame of HTTP/2 was unanswered. That cost 2 of 116 runs of `TestBusyHTTPSFailsNoGoBlock` their word. `TestAReplyToALibrarysClosingMessageFailsNoBlock` stages it.
 - The first subtraction billed 5 to 47 KB twice in 19 of 20 runs. The kernel's totals move only at tracepoints, and its sequence numbers with each packet. The order of the two looks now puts any error in the tenant's favour.
 
 ### Still open
 
 - **Bytes that are under way when a busy, unclaimed connection is claimed can go unbilled.** That was 3 to 44 KB of 4 MB, in 10 of 20 runs. It has no marked test, since that would rest on luck.
 - A Python job that drives TLS by itself, with `wrap_bio`, can read to the closing message unseen. So can a Go job whose server pads its alerts. Both are by reading (RL2).
-- A Go block still gives the word after it has discarded up to 128 bytes of TLS or HTTP/2, which it takes for a goodbye.
+- A Go block gave the word after it had discarded up to 128 bytes of TLS or HTTP/2, which it took for a goodbye. This and the last have [since been mended](../decisions/no-end-is-held-or-guessed.md#the-choices-within-it), and the scan of records is gone.
 
 ## The proofs
 

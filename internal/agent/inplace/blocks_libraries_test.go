@@ -57,16 +57,30 @@ var goJobs = map[string]func(*client.Scope) error{
 	},
 }
 
+// withWord is added to a job's name for one that also calls ConfirmReceived.
+const withWord = ", with its word"
+
+var endingsByWord = map[string]string{"": "unverified", withWord: "complete"}
+
+func init() {
+	for _, name := range []string{"HTTP/2", "HTTPS"} {
+		goJobs[name+withWord] = func(s *client.Scope) error {
+			defer s.ConfirmReceived()
+			return goJobs[name](s)
+		}
+	}
+}
+
 func (b *testbed) startGoJob(name string) block {
 	must(b.caller(1).InPlace(b.ctx))
 	return b.startBlock([]string{must(os.Executable()), name})
 }
 
-func (k block) expectComplete() {
+func (k block) expectEnding(want string) {
 	k.Helper()
 	k.input.Close()
-	if out := string(must(io.ReadAll(k.output))); k.command.Wait() != nil || !strings.HasSuffix(out, "complete\n") {
-		k.Errorf("the block did not complete: %s", out)
+	if out := string(must(io.ReadAll(k.output))); k.command.Wait() != nil || !strings.HasSuffix(out, want+"\n") {
+		k.Errorf("the block did not end %s: %s", want, out)
 	}
 }
 
@@ -86,33 +100,37 @@ func TestALibrarysSpareDialFailsNoGoBlock(t *testing.T) {
 		t.Error(err)
 	}
 	b.check(conn.Close())
-	k.expectComplete()
+	k.expectEnding("complete")
 }
 
 // A gRPC server pings and updates windows whenever it likes.
 func TestALateFrameOfHTTP2FailsNoGoBlock(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	k := b.startGoJob("HTTP/2")
-	conn := k.accept(true)
-	must(k.output.ReadString('\n'))
-	must(io.WriteString(conn, "\x00\x00\x08\x06\x00\x00\x00\x00\x00any ping"))
-	time.Sleep(300 * time.Millisecond)
-	b.check(k.input.Close())
-	if _, err := io.ReadAll(conn); err != nil {
-		t.Error(err)
+	for word, want := range endingsByWord {
+		k := b.startGoJob("HTTP/2" + word)
+		conn := k.accept(true)
+		must(k.output.ReadString('\n'))
+		must(io.WriteString(conn, "\x00\x00\x08\x06\x00\x00\x00\x00\x00any ping"))
+		time.Sleep(300 * time.Millisecond)
+		b.check(k.input.Close())
+		if _, err := io.ReadAll(conn); err != nil {
+			t.Error(err)
+		}
+		b.check(conn.Close())
+		k.expectEnding(want)
 	}
-	b.check(conn.Close())
-	k.expectComplete()
 }
 
-func TestHTTPSCompletesAGoBlockWithNoWordFromTheJob(t *testing.T) {
+func TestHTTPSCompletesAGoBlockOnlyByTheJobsWord(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
 	server.Listener.Close()
 	server.Listener = b.servers[1]
 	server.StartTLS()
 	defer server.Close()
-	b.startGoJob("HTTPS").expectComplete()
+	for word, want := range endingsByWord {
+		b.startGoJob("HTTPS" + word).expectEnding(want)
+	}
 
 	// The closing message may meet a server that has hung up, and the coflow is then unverified.
 	k := b.startGoJob("HTTPS with no keep-alive")

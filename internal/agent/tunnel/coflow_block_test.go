@@ -163,7 +163,7 @@ func TestGosCoflowCarriesHTTPS(t *testing.T) {
 				}
 				return nil
 			})
-			if (confirms || way != "DisableKeepAlives") && cf.State != client.Complete {
+			if cf.State != map[bool]client.State{false: client.Unverified, true: client.Complete}[confirms] {
 				t.Errorf("%s: with ConfirmReceived %v the coflow is %v: %s", way, confirms, cf.State, cf.Reason)
 			}
 			if err != nil {

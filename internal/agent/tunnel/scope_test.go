@@ -286,7 +286,7 @@ func TestAGoJobThatSucceedsEndsItsTLSStreams(t *testing.T) {
 	defer certified.Close()
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
 		arrived := make(chan error, 1)
-		go func() {
+		serve := func() {
 			far := b.own(must(target.Accept()))
 			defer far.Close()
 			got, err := io.ReadAll(tls.Server(endless{far}, certified.TLS))
@@ -294,8 +294,9 @@ func TestAGoJobThatSucceedsEndsItsTLSStreams(t *testing.T) {
 				err = errors.Join(err, io.ErrShortWrite)
 			}
 			arrived <- err
-		}()
-		b.expectBlockCompletes(func(s *client.Scope) error {
+		}
+		b.expectOnlyTheWordCompletes(tls.VersionName(version), func(s *client.Scope) error {
+			go serve()
 			raw := must(s.Connect("h1", allowedPort))
 			conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
 			must(conn.Write(make([]byte, part)))

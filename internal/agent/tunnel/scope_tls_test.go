@@ -173,7 +173,7 @@ func TestAConnectionThatNetHTTPClosesEndsBeforeItsJob(t *testing.T) {
 }
 
 // Both versions of HTTP use a connection for large and small bodies at once, and leave spare ones and frames of control behind.
-func TestBusyHTTPCompletesAGoBlockWithNoWord(t *testing.T) {
+func TestBusyHTTPSFailsNoGoBlock(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
 	server := http.Server{TLSConfig: b.server, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -182,7 +182,7 @@ func TestBusyHTTPCompletesAGoBlockWithNoWord(t *testing.T) {
 	go server.ServeTLS(b.target, "", "")
 	for _, http2 := range []bool{false, true} {
 		for _, closes := range []bool{false, true} {
-			b.expectBlockCompletes(func(s *client.Scope) error {
+			b.expectOnlyTheWordCompletes("busy", func(s *client.Scope) error {
 				web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: http2}}
 				var requests sync.WaitGroup
 				for _, size := range []int{0, 2, 5000, 100_000, 1 << 20, 2} {
@@ -214,7 +214,7 @@ func TestFramesOfControlAreNoRequestOfALibrary(t *testing.T) {
 		}
 	})}
 	go server.ServeTLS(b.target, "", "")
-	b.expectBlockCompletes(func(s *client.Scope) error {
+	b.expectOnlyTheWordCompletes("a slow reader", func(s *client.Scope) error {
 		web := http.Client{Transport: &http.Transport{DialContext: s.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
 		large := must(web.Get("https://h1:8080/large"))
 		defer large.Body.Close()

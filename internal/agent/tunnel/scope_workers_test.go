@@ -47,14 +47,14 @@ func (b tlsbed) serveInTurn(w worker) <-chan error {
 	return ends
 }
 
-func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) {
-	b.expectBlockCompletes(func(s *client.Scope) error {
+func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) (calls int) {
+	job := func(s *client.Scope) error {
 		for range 3 {
 			conn, err := s.DialContext(b.ctx, "tcp", "h1:8080")
 			if err != nil {
 				return err
 			}
-			conn = wrap(conn)
+			conn, calls = wrap(conn), calls+1
 			if w.tls {
 				conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 			}
@@ -65,7 +65,13 @@ func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) {
 			}
 		}
 		return nil
-	})
+	}
+	if w.tls {
+		b.expectOnlyTheWordCompletes("in turn", job)
+	} else {
+		b.expectBlockCompletes(job)
+	}
+	return calls
 }
 
 // QD3 and VD2.
@@ -76,8 +82,7 @@ func TestALibrarysUnchangedCallsInTurnFailNoBlock(t *testing.T) {
 			t.Parallel()
 			b := newTLSbed(t)
 			ends := b.serveInTurn(w)
-			b.callInTurn(w, func(c net.Conn) net.Conn { return c })
-			for range 3 {
+			for range b.callInTurn(w, func(c net.Conn) net.Conn { return c }) {
 				b.check(<-ends)
 			}
 		})
@@ -92,8 +97,7 @@ func TestALibrarysCallsInTurnShareAServerWithOneWorker(t *testing.T) {
 	t.Parallel()
 	b, w := newTLSbed(t), worker{tls: true}
 	ends := b.serveInTurn(w)
-	b.callInTurn(w, func(c net.Conn) net.Conn { return wholeWhenClosed{c.(*client.Conn)} })
-	for range 3 {
+	for range b.callInTurn(w, func(c net.Conn) net.Conn { return wholeWhenClosed{c.(*client.Conn)} }) {
 		b.check(<-ends)
 	}
 }

@@ -55,10 +55,10 @@ func TestOnlyTheJobsWordCompletesAGoBlockThatReadsToTheEndOfTLS(t *testing.T) {
 }
 
 // The server's closing message comes between the library's own and its Close. The library's last frame of control has had no answer.
-func TestAReplyToALibrarysClosingMessageCostsNoWord(t *testing.T) {
+func TestAReplyToALibrarysClosingMessageFailsNoBlock(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
-	b.expectBlockCompletes(func(s *client.Scope) error {
+	b.expectOnlyTheWordCompletes("it was answered", func(s *client.Scope) error {
 		near, far := b.upload(s, true)
 		passByte(far, near)
 		passByte(near, far)
@@ -136,5 +136,91 @@ __import__("os")._exit(0)
 `, func() error { _, err := b.Inject(b.ctx, fault.KillCoordinators, 0); return err })
 	if err = errors.Join(err, b.ctx.Err()); err != nil || string(out) != "active\n" {
 		t.Errorf("with another caller's upload unread, the block is %s (%v)", out, err)
+	}
+}
+
+// An answer in TLS can be as short as a protocol's goodbye.
+func TestOnlyTheJobsWordCompletesAGoBlockThatHasDiscardedAShortAnswer(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	b.expectOnlyTheWordCompletes("in TLS", func(s *client.Scope) error {
+		raw, far := b.dial(s, false)
+		near := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12})
+		go near.Write([]byte{1})
+		must(far.Read(make([]byte, 1)))
+		must(far.Write([]byte("no room")))
+		must(near.Write(nil)) // This waits for the other write to return.
+		endOf(far.NetConn().(endless).Conn)
+		return raw.CloseWrite()
+	})
+	b.expectOnlyTheWordCompletes("in HTTP/2", func(s *client.Scope) error {
+		near, far := b.dial(s, true)
+		must(io.WriteString(near, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"))
+		below := far.NetConn().(endless).Conn
+		must(below.Write([]byte("no room")))
+		endOf(below)
+		return near.CloseWrite()
+	})
+}
+
+// A padded closing message looks like the record that this job reads. TLS may also follow a greeting in clear text.
+func TestOnlyTheJobsWordCompletesAGoBlockWhoseTLSMayHaveEndedUnseen(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	for _, greets := range []bool{false, true} {
+		b.expectOnlyTheWordCompletes("it has read one record", func(s *client.Scope) error {
+			raw, far := b.dial(s, false)
+			if greets {
+				must(raw.Write([]byte{1}))
+				must(far.NetConn().Read(make([]byte, 1)))
+			}
+			near := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
+			go func() {
+				must(far.Write(make([]byte, 100)))
+				endOf(far.NetConn().(endless).Conn)
+			}()
+			must(io.ReadFull(near, make([]byte, 100)))
+			return raw.CloseWrite()
+		})
+	}
+}
+
+// The server sends part of a download and TLS's closing message, and keeps TCP's end until the job has sent its own.
+func TestOnlyTheJobsWordCompletesAPythonBlockThatDrivesTLSItself(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	go func() {
+		for {
+			below, err := b.target.Accept()
+			if err != nil {
+				return
+			}
+			far := tls.Server(below, b.server)
+			_, _ = far.Write(make([]byte, 1000))
+			_ = far.CloseWrite()
+			endOf(below)
+		}
+	}()
+	out, err := b.runCued(`
+import ssl
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+for confirms in False, True:
+    with shufflefair.Client().coflow() as c, c.connect("h1", 8080) as s:
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        tls = context.wrap_bio(incoming, outgoing)
+        while True:
+            try:
+                if not tls.read(65536):
+                    break
+            except ssl.SSLWantReadError:
+                s.sendall(outgoing.read())
+                incoming.write(s.recv(65536))
+        if confirms:
+            c.confirm_received()
+    print(c.state, flush=True)
+`)
+	if err != nil || string(out) != "unverified\ncomplete\n" {
+		t.Errorf("without the job's word and with it, the blocks are %q (%v)", out, err)
 	}
 }

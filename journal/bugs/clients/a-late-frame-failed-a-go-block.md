@@ -12,4 +12,4 @@
 
 **Cost.** Such a connection keeps a descriptor until its server closes.
 
-**Tests.** `TestHTTPSCompletesAGoBlockWithNoWordFromTheJob` and `TestALateFrameOfHTTP2FailsNoGoBlock` in `internal/agent/inplace`.
+**Tests.** `TestHTTPSCompletesAGoBlockOnlyByTheJobsWord` and `TestALateFrameOfHTTP2FailsNoGoBlock` in `internal/agent/inplace`.

@@ -8,7 +8,7 @@
 
 **Control,** which passes: no CloseIdleConnections (120/120 complete).
 
-**Cause.** The block learnt of TLS only from its closing message. TLS writes none during its handshake, or while a write has yet to return. The server's hello or closing message then counted as an unread answer. The second case made `TestHTTPSCompletesAGoBlockWithNoWordFromTheJob` fail now and then.
+**Cause.** The block learnt of TLS only from its closing message. TLS writes none during its handshake, or while a write has yet to return. The server's hello or closing message then counted as an unread answer. The second case made `TestHTTPSCompletesAGoBlockOnlyByTheJobsWord` fail now and then.
 
 **Fix.** The block knows TLS from its hello.
 
