@@ -43,3 +43,19 @@ It keeps 95 KB/s for the floor of an absent host's connections, and each unit ho
 From 65 s a new tenant's overdue bytes wait among the crowd's, whose clocks lag by up to 2 s, and it is short by 1.09 s. That part was not traced further.
 
 Refusing claims does not help, since the port took the crowd while it was four times as fast. A mend has to move admitted connections to a cheaper probe, as tunnels have, or keep less room for units and for the floor. Neither is small.
+
+## The patches in whole runs
+
+The simulator's tests ran once with the patches for the clock and the floor, on `ceacb11c`, without `-race`. Of 102, 100 passed, the headline figures among them.
+
+- `TestSeedsThatStillBreakAPromise` failed because 3585053 and 1586005 both pass. For 3585053 that is partly luck, since its old run is still short with the rule.
+- The twin of 3320114, without the cut of host 0, broke `progress`: four coflows stood still for up to 1.05 s, at 52 s. That was not traced, and we do not know which patch moves it. So neither patch is applied.
+
+These runs had all three patches from the start, so each is another run than the traced one.
+
+| seed | before | after |
+| --- | --- | --- |
+| 15850047 | short by 1.49 s | passes, with 0.47 |
+| 15850002 | short by 1.31 s | short by 1.22 |
+| 7586016, in place | a stall of 1.6 s | **a stall of 2.3 s, and short by 1.22.** Not traced. |
+| 7586023, in place | a stall of 1.5 s | stopped for lack of time |

@@ -11,7 +11,7 @@ The receiver's kernel had given more credit than that. The sender's agent still 
 
 `Gate.pause` takes the kernel's room off a flow's rate at the floor, but always left it the slice's rate, which is 150 KB here. That is meant for the moment after the other agent is back.
 
-**The patch** is [beside this file](the-gate-and-the-kernel-both-paid-a-floor.patch). It is not applied, because the simulator's long tests had not finished with it.
+**The patch** is [beside this file](the-gate-and-the-kernel-both-paid-a-floor.patch). It is not applied, because [a pinned seed fails](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs) with this patch and another together.
 Only a backlogged lane keeps the slice's rate. One whose other end is lost has no claim to the slice, and gets what the kernel leaves, which is at least one grant in a window.
 With the rule switched on just before the miss, the worst window of that run holds 0.992 of what is allowed, for 1.084.
 

@@ -23,5 +23,5 @@ Status: open. All figures are simulated, and it was not staged on real processes
 | 3320114 | 229 | 2.54 | The run's longest falls from 2.91 to 2.27, with [the clock's rule](../scheduling/new-flows-stopped-a-slow-paths-clock.md) on too. |
 | 15860006 | 644 | 1.01 | not tried |
 
-It is not applied, because the simulator's long tests have not run with it, and it has no test of its own. It costs a crowded port a segment where it had planned a unit, once after each turn in the slice.
+It is not applied, because the simulator's long tests have not run with it, and it has no test of its own. With all three patches from the start, [7586016 is worse](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs). It costs a crowded port a segment where it had planned a unit, once after each turn in the slice.
 The other way is to keep the sender from asking again until its return has left. That would keep the unit, and was not built.

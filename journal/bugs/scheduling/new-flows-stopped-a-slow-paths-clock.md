@@ -16,7 +16,7 @@ Once that clock is a second late, `rewindClock` pulls every flow back to one fra
 
 The first guess was that retries are served late. The attempt plays no part.
 
-**The patch** is [beside this file](new-flows-stopped-a-slow-paths-clock.patch). It is not applied, because the simulator's long tests had not finished with it.
+**The patch** is [beside this file](new-flows-stopped-a-slow-paths-clock.patch). It is not applied, because [a pinned seed fails](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs) with this patch and another together.
 A flow that becomes overdue takes the clock of the first overdue flow, if that is later than its own. Only flows on congested paths are affected.
 
 Any change gives a seed another run. So these figures are from the old run, with the rule switched on just before the miss:
