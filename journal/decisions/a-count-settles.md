@@ -70,7 +70,7 @@ A count that is settled for want of room breaks the invariant. The log keeps the
 `TestTheLedgerHasEachDeliveredByteOnceWhateverFails` joins real hosts, planners and a registry, with cuts, restarts, failovers, stalls, reordered proposals and endings. At first 14 of 200 seeds failed, and then 5 of 600.
 All were short. Those that we traced were faults of the harness, LT1 below, and one more of the product: an agent that wrote its file anew left out an ended coflow's acknowledgements, which the log might still lack. It now saves all that it keeps, and 600 seeds pass.
 
-Torture at `--scale 250` passed seeds 9130000 to 9130019 with streams, and 16 of 9131000 to 9131019 in place. The other four fail with the same figures without this rule, and are not traced.
+Torture at `--scale 250` passed seeds 9130000 to 9130019 with streams, and 16 of 9131000 to 9131019 in place. The other four fail with the same figures without this rule, and are not traced (LT2).
 They are 9131005 and 9131006 (`progress`), 9131013 (`floor`), and 9131004 (`service_rollback`). In the last, agents are wiped and rewound during an outage of 342 s, and the first leader after it is lost at once.
 
 ## The cost

@@ -39,9 +39,7 @@ The same reader had found that nothing at all was billed while a released claim 
 | **Subtract each claim's part from its start, and wait while that is unknown** | **0 of 40 MB, also if the server's agent is killed** |
 
 The first three each threw bytes away at a border, and each patch moved the border. The last is one rule, and is shorter than the two before it.
-Only a claim that an earlier agent began, or that the other host never answered, still forgoes bytes. With the opener's agent killed five times in 4 s of traffic, 7 to 9 MB of 40 were not billed, as the last quarter second before each kill is not.
-
-**Still short (RL3).** Five connections that were busy both ways were each claimed, released and claimed again, with no fault. Their bill lacked 81 KB of 40 MB. A release drops what arrives within its own look, and a claim that begins while another drains is not followed. We did not trace which it was. It has no marked test, since that would rest on luck.
+Only a claim that an earlier agent began, or that the other host never answered, still forgoes bytes. With the opener's agent killed five times in 4 s of traffic, 7 to 9 MB of 40 were not billed, as the last quarter second before each kill is not (RL3, with no marked test).
 
 ## A Service with one port listed
 
