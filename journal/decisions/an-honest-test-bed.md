@@ -43,6 +43,15 @@ The last three rows took turns on one machine, and the peers ran on another. `9e
 
 **The old way of loading,** once, on `9e688bcb` with seed 7101 and a shared disk: `crowded` had 82\* against 55 the new way, and `habits` 51\* against 34. `peak` had 217\* against 7.2, but lost 20% of its time and says nothing. That difference is the benchmark's, and no gain of the product.
 
+**`crowded` again, on a quieter machine.** Seed 7104 has 1,115 small coflows. Old and new ran in turn, in place and without `--dscp`, and no promise broke.
+
+| | small p99 | small p50 | mean CCT, ms | stolen |
+| --- | --- | --- | --- | --- |
+| `9e688bcb`, with the new load | 102; 50; 69 | 11.8; 7.9; 9.2 | 1,037; 990; 983 | 4.5%; 0.1%; 0.9% |
+| `64bcb2ed` | 37; 41; 35 | 7.1; 6.6; 6.8 | 971; 968; 956 | 1.1%; 0.2%; 0.4% |
+
+The agents take 10 cores together in both. The five rules were not timed one by one; the timelines put the gain in the seal.
+
 ## Where the slowest small shuffles' time goes
 
 These are units of slowdown, as means of each run's 20 slowest, with seed 7102. A step ends when the coflow's last flow has taken it.
@@ -66,4 +75,4 @@ The seal has left the tail, and claims are now most of it. On `habits` it is the
 
 ## Not done
 
-`sizes` was not measured on this bed, nor streams, busy cores or real rates. `crowded` needs quiet runs again. The simulator still has no finite switch buffer, congestion window or waits for disks.
+`sizes` was not measured on this bed, nor streams, busy cores or real rates. The stored rows of `crowded`, which the README shows, need quiet runs again. The simulator still has no finite switch buffer, congestion window or waits for disks.

@@ -29,3 +29,16 @@ Of the 800 shuffles' coflows, 798 were complete. One of Flink's was cancelled as
 Spark's first run shared its cores with those four and a whole CI, at a load average near 290. Starting Spark and getting the stock results took 14 of the 15 minutes that its rig allows, and the rig then ended it.
 The second, at about 250, needed over 6 minutes for that, and met the same limit in its fourth round of jobs, with faults still going on.
 So Spark has not yet had its 200 shuffles, and neither run got to check its coflows or its count of failed tasks.
+
+## Under the job's word
+
+Both halves of `make soak` passed with seed 1, at the first try, on eight cores each and beside a whole CI.
+
+| commit | engine | way | results | wrong or failed | coflows, all complete |
+| --- | --- | --- | --- | --- | --- |
+| `c11f129b` | Dask | in place; tunnels | 200; 200 | 0 | 200; 200 |
+| | Flink | in place; tunnels | 200; 200 | 0 | 200; 200 |
+| `956854d4` | Spark 3.5 | in place; tunnels | 360; 322 | 0 | 1,141; 1,017 |
+| | Spark 4.3 | in place; tunnels | 298; 264 | 0 | 941; 838 |
+
+Each of Spark's four runs met about 270 faults, and no task failed. The later fixes of counts and of blocks were not soaked.

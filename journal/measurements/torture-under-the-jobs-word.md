@@ -43,3 +43,8 @@ When host 0 is cut to 2.5 Mbps it has 287 coflows, over twice what such a port c
 ## The headline figures
 
 Naming attempts and vouching moved none, since those runs have streams and no faults. One row moved when coflows that outlive their ends came to cost a row in a report: `crowded` has a p99 slowdown of 4.31 for 4.38, and a mean CCT of 234 ms for 227.
+
+## After counts could be reopened
+
+At `48173399`, 20 fresh seeds passed by streams, and 16 of 20 in place. The four also fail without that commit, and none is traced or marked.
+9131005 and 9131006 break `progress`, and 9131013 `floor`. 9131004 breaks `service_rollback`: 15 counts are short after an outage of 342 s, in which five hosts' agents are wiped, rewound or rebooted. That looks like N30, but we did not match the missing bytes to those flows.
