@@ -2,7 +2,7 @@
 
 2027-01-10
 
-This is a model's reading, by one that wrote none of the changes. It covers the commits from `2860ff23` to `31b90f8d`, which [two](a-second-reading-of-endings-and-counts.md) [earlier](a-second-reader-of-the-agents-and-clients.md) readings left out or made themselves. It adds the tests of `explain`, the slowdown and `report`, and the benchmarks' changed checks.
+This is a model's reading, by one that wrote none of the changes. It covers the commits from `2860ff23` to `9fa704a8`, which [two](a-second-reading-of-endings-and-counts.md) [earlier](a-second-reader-of-the-agents-and-clients.md) readings left out or made themselves. It adds the tests of `explain`, the slowdown and `report`, and the benchmarks' changed checks.
 Its own four mends and its marked test have had no further reader.
 
 ## Rejected checks
@@ -10,7 +10,7 @@ Its own four mends and its marked test have had no further reader.
 | check | why | now |
 | --- | --- | --- |
 | `TestLateCountsAreBoundedAndTheLikelyOnesStay` | Its fillers were changed so that they settle, and never become late counts. No test of counts in its package reached the bound any more. | Mended. `TestTheOldestLateCountsAreCutShortAndTheirHostsAreToldSo` reaches it. |
-| The Spark rig's limit became 15 minutes plus the time of the faults. | Nothing else bounds a job, so the soak of 10 minutes gave a hung one 10 more. | Mended. That soak has 15 minutes again. It was not run with this form. |
+| The Spark rig's limit became 15 minutes plus the time of the faults. | Nothing else bounds a job, so the soak of 10 minutes gave a hung one 10 more. | Mended. That soak has 15 minutes again. Its four runs passed under the looser limit, but each within 691 s. |
 | `TestNoOtherUserCanTakeADeadAgentsPort` came to hold the port itself, and lost its mark. | U22 is still open where nothing holds the port. | Mended. The former test is back, marked, beside the new one. |
 
 One earlier rejection stands. Seed 3320114 passed in `9e688bcb` and is now marked, and its twin lacks a fault.
@@ -27,6 +27,7 @@ One earlier rejection stands. Seed 3320114 passed in `9e688bcb` and is now marke
 | A stored, sealed coflow of connections may have ended by its rule. | Changed after a failure. Looser only as the rule demands. With a delay of 8 s just those coflows had ended, and their endings are still checked afterwards. |
 | T47's test of either outcome became two tests of one each. | Stricter. The one that carries a connection passes by `single_user`. |
 | A forward that outlasts a restart lacks only the word. Python's test of a bare read hands no descriptor out. | As strict. A new test has the other case. |
+| Seed 7586016 is newly marked, as SH1. | It was in no test before. We did not run it. |
 | The marks of N113 and RY1 are gone, and the planner's harness saves its checkpoints. | As strict. |
 | The five checks that an earlier reading made able to fail. | Stricter. The duplicate's abort waits 9 s and not 20, as far as an unnamed retry is awaited. |
 | `explain`'s rivals have bytes, and the slowdown goes by measured waits. | As strict. They demand the same figures. |
