@@ -760,6 +760,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [C117a: A retry was refused although its coflow was kept](counts/a-retry-was-refused-though-its-coflow-was-kept.md)
 - 2027-01-06 [C135: A ticket that was redeemed late showed no count at first](counts/a-late-redemption-showed-no-count.md)
 - 2027-01-08 [T346: Two reboots lost the count of the last bytes in place](counts/two-reboots-lost-the-last-bytes-in-place.md)
+- 2027-01-10 [LT2: An outage took both records](counts/an-outage-took-both-records.md)
 - 2027-01-09 [`usage` left out coflows from before an upgrade (O4)](counts/usage-left-out-coflows-from-before-an-upgrade.md)
 - 2027-01-09 [K61: A seal left out an entrance that its job had not named](counts/an-unlisted-entrance-was-left-out.md)
 - 2027-01-09 [D121: After a restore, silence passed for no connection](counts/a-restore-took-silence-for-no-entrance.md)
