@@ -264,7 +264,6 @@ func (a *Agent) newControlClient(saved wire.Directory) *control.Client {
 			a.setRevoked(false)
 			a.lock()
 			a.followLeader(a.epochs.leadersLife, l.Fence.Epoch)
-			a.countBeforeCuts(l)
 			a.core.Lease(a.now, l)
 			a.acks.leasedAt = a.now
 			a.acks.successes.logged(l.SavedAcks)

@@ -35,8 +35,6 @@ type InPlace interface {
 	Stepped() (afterUnlock func())
 	// UpdateCounts comes before a stopping agent saves its watermarks, since a reboot may follow.
 	UpdateCounts()
-	// UpdateCountsOf comes before the core hears that a coflow is cut short, after which its watermarks no longer rise.
-	UpdateCountsOf(id coflow.ID)
 	// Fault says why connections that the host is set to schedule would run free now. It is empty if none would.
 	Fault() string
 }
@@ -231,15 +229,6 @@ func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
 		in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
 	}
 	return nil
-}
-
-// countBeforeCuts takes from the kernel the last bytes of the coflows that a lease cuts short.
-func (a *Agent) countBeforeCuts(l *wire.Lease) {
-	for _, e := range l.Ended {
-		if a.inPlace != nil && e.State.Ended() && !e.State.Finished() {
-			a.inPlace.UpdateCountsOf(e.Coflow)
-		}
-	}
 }
 
 func (a *Agent) inPlaceFault() string {

@@ -89,6 +89,8 @@ type claim struct {
 	// endedThere says that the other host has heard of the coflow's end. If that was a failure, it has reset its own socket.
 	endedThere bool
 	withdrawn  bool // See withdraw.
+	// awaitsReset says that its coflow was cut short. TCP sends what has been granted until the reset, so the claim counts on till then.
+	awaitsReset bool
 
 	arrived     coflow.Bytes // The core has been told that so many inbound bytes have arrived.
 	countedFrom coflow.Bytes // It may have heard of those below this before the claim was taken up again.

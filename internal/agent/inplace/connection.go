@@ -81,6 +81,10 @@ func (c *connection) reconcile() {
 	c.events = st.Events
 	c.followObstacle()
 	for _, cl := range c.claims {
+		if cl.awaitsReset && st.Has(clamp.Gone) {
+			cl.abort(nil)
+			continue
+		}
 		cl.loseIfReset(st)
 		cl.doubtIfUrgent(st)
 		switch {

@@ -89,13 +89,6 @@ func (s *Service) UpdateCounts() {
 	}
 }
 
-// UpdateCountsOf implements agent.InPlace.
-func (s *Service) UpdateCountsOf(id coflow.ID) {
-	for cl := range s.byCoflow[id] {
-		cl.updateCounts()
-	}
-}
-
 func (cl *claim) updateCounts() {
 	st := cl.conn.State()
 	if cl.sender != nil {

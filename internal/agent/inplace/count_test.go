@@ -3,6 +3,7 @@ package inplace_test
 import (
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -171,7 +172,7 @@ func TestTheCountOfAStarvedCoflowKeepsUpAfterTheFloor(t *testing.T) {
 	}
 }
 
-// The kernel runs ahead of the watermarks, which no longer rise once their hosts have heard of a cancel.
+// The kernel runs ahead of the watermarks, which must catch up although their hosts have heard of a cancel.
 func TestACancelledCoflowsCountHasWhatWasReadBeforeTheCancel(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	type bounds struct{ read, written int64 }
@@ -216,5 +217,54 @@ func TestWithNoFaultACountBecomesExact(t *testing.T) {
 		if cf := must(b.job.Get(b.ctx, id)); cf.ServiceIsLowerBound || coflow.Bytes(cf.Service) != size {
 			t.Errorf("%d bytes were read, and the coflow is %+v", size, cf)
 		}
+	}
+}
+
+// A writer of short messages has a standing grant, by which it goes on sending between the news of a cancel and the reset.
+func TestACancelledCoflowsCountHasWhatWasReadUntilTheReset(t *testing.T) {
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	type bounds struct{ read, written int64 }
+	moved := map[client.ID]bounds{}
+	for round := range 12 {
+		cf := b.register()
+		p := b.claim(b.connect(0, 1), cf)
+		from, to := p.client, p.server
+		if round%2 == 1 {
+			from, to = to, from
+		}
+		var read, written atomic.Int64
+		var ends sync.WaitGroup
+		ends.Go(func() {
+			for message := make([]byte, 10); ; {
+				n, err := from.Write(message)
+				written.Add(int64(n))
+				if _, echoErr := from.Read(message[:1]); err != nil || echoErr != nil {
+					return
+				}
+				read.Add(1)
+			}
+		})
+		ends.Go(func() {
+			for message := make([]byte, 10); ; {
+				n, err := io.ReadFull(to, message)
+				read.Add(int64(n))
+				n, echoErr := to.Write(message[:1])
+				written.Add(int64(n))
+				if err != nil || echoErr != nil {
+					return
+				}
+			}
+		})
+		b.eventually("messages pass", func() bool { return read.Load() > 200 })
+		must(b.job.Cancel(b.ctx, cf.ID, "test"))
+		ends.Wait()
+		moved[cf.ID] = bounds{read.Load(), written.Load()}
+	}
+	for id, m := range moved {
+		b.eventually(fmt.Sprintf("the count is between the %d bytes that were read and the %d that were written", m.read, m.written), func() bool {
+			n := must(b.job.Get(b.ctx, id)).Service
+			return m.read <= n && n <= m.written
+		})
 	}
 }

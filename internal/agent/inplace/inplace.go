@@ -419,7 +419,10 @@ func (s *Service) Ended(id coflow.ID, state coflow.State) {
 			cl.abort(nil)
 		case !cl.isUnclaimed():
 			cl.conn.mustReset = true
-			cl.abort(nil)
+			cl.awaitsReset = cl.isAnswered() && cl.sender != nil
+			if !cl.awaitsReset {
+				cl.abort(nil)
+			}
 		default:
 			cl.abort(fmt.Errorf("its coflow is %v", state))
 		}

@@ -237,7 +237,10 @@ func (r *receiver) Ended(err error) {
 		return
 	}
 	cl.receiver = nil
-	cl.endedThere = cl.endedThere || errors.Is(err, host.ErrCoflowEnded)
+	if errors.Is(err, host.ErrCoflowEnded) {
+		cl.endedThere = true
+		r.mark(cl.conn.State()) // Its sender's agent may not live to count the last bytes.
+	}
 	if refused := refusalIn(err); refused != nil {
 		cl.abort(refused)
 	}

@@ -193,6 +193,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)
 		cs.closed.Add(c.id, c.state)
+		c.late.resetting = false // No Release could find it any more.
 		delete(cs.byID, c.id)
 		return true
 	})

@@ -19,7 +19,7 @@ const Back = "back"
 
 // isCounted reports whether a leader has any use for the coflow's watermarks.
 func (c *hostCoflow) isCounted() bool {
-	return (!c.state.Ended() || c.state.Finished() && !c.late.uncounted) && !c.id.Standing()
+	return (!c.state.Ended() || (c.state.Finished() || c.late.resetting) && !c.late.uncounted) && !c.id.Standing()
 }
 
 // mayRaise is isCounted for a caller that is about to raise a watermark.

@@ -26,6 +26,7 @@ type finalCount struct {
 // lateBytes is what a host knows of how an ended coflow's bytes are counted.
 type lateBytes struct {
 	final     *finalCount // or nil
+	resetting bool        // It was cut short with connections in place, which send until their resets.
 	rose      bool        // A watermark has risen since the end, and since the coflow's last row.
 	asks      bool        // It needs the leader's word on the unbilled bytes, which a row brings.
 	uncounted bool        // The leader has said that it counts the coflow no more.
@@ -45,9 +46,9 @@ func (l *lateBytes) receive(now coflow.Time, n coflow.Bytes) {
 	l.unbilled += n
 }
 
-// outlivesItsEnd reports whether a finished coflow's count may rise by more than the leader has been told.
+// outlivesItsEnd reports whether an ended coflow's count may rise by more than the leader has been told.
 func (c *hostCoflow) outlivesItsEnd() bool {
-	return c.late.asks || c.state.Finished() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
+	return c.late.asks || c.state.Ended() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
 }
 
 // askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
@@ -62,7 +63,7 @@ func (rp *reporter) beginFinalCount(c *hostCoflow, wasOpen bool) {
 	c.restored = nil
 	c.counts.Hurry()
 	rp.coflows.noteChanged(c)
-	rp.retell(c).lacking = c.counts.InPlace() && wasOpen && !c.state.Finished() // The kernel may be ahead of the watermarks.
+	rp.retell(c).lacking = c.counts.InPlace() && wasOpen && !c.state.Finished() // A released claim's bytes go on uncounted.
 }
 
 // retell has an ended coflow's counts kept until a further report is in the log.

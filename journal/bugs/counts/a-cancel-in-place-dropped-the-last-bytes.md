@@ -9,13 +9,16 @@ Those counts were flagged as lower bounds, and no test asked for more.
 
 **Cause.** In place the kernel runs ahead of the watermarks, which follow it at intervals. A host that hears of a cancel first ends the coflow, and only then its claims. Their last look came too late, since the watermarks of a coflow that was cut short no longer rise.
 
-**Fix.** The agent looks at those claims before it gives the lease to the core.
+**First fix, 2027-01-09.** The agent looked at those claims before it gave the lease to the core. Bytes that left between that look and the reset were still missed.
+In the same load, 2 of 133 counts then lacked 4 and 6 kB, and in later runs on crowded cores up to 16 kB. TCP goes on using the grants that it holds, and the reset waits for the next sweep.
+
+**Fix, 2027-01-10.** A claim whose coflow is cut short lasts until its socket has been reset, and its sender's watermark rises until then. The host counts such a coflow as it does a finished one that has connections left: each report has its row, which keeps the leader from settling the count. The first fix is deleted.
 
 | other option, not built | why not |
 | --- | --- |
-| Let the watermarks rise after a cancel. | Every flow's end would have to keep the final count from settling, as those of a finished coflow do. |
+| Take the grants back, and then look. | A segment may be past the kernel's check already. The floor and the minimum need no grant from the gate. |
+| Reset the socket under the agent's lock, and then look. | A socket that its program has locked takes the reset later. |
 
-**What is left.** Bytes that arrive between that look and the reset are still missed, so the flag stays. In the same load, 2 of 133 counts then lacked 4 and 6 kB, and in later runs on crowded cores up to 16 kB.
-That has no test, since it rests on when the agents run. The other option would close it.
+The count stays flagged as a lower bound. A claim that was released before the cancel is not reset, and the rest of its bytes pass as those of no coflow.
 
-**Test.** `TestACancelledCoflowsCountHasWhatWasReadBeforeTheCancel`.
+**Tests.** `TestACancelledCoflowsCountHasWhatWasReadBeforeTheCancel`, and `TestACancelledCoflowsCountHasWhatWasReadUntilTheReset`. In that one both ends exchange short messages by standing grants until the reset, so it fails without the second fix.

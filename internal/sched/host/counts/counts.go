@@ -88,6 +88,9 @@ func (c *Coflow) Entered() coflow.Bytes { return c.entered }
 // InPlace reports whether any watermark has been of a connection in place.
 func (c *Coflow) InPlace() bool { return c.inPlace }
 
+// MayBeInPlace is like InPlace, but holds as soon as a connection has taken a number from NewNumber.
+func (c *Coflow) MayBeInPlace() bool { return c.inPlace || c.issued > 0 }
+
 // BeganElsewhere says that some of the coflow's bytes may have come before this agent counted them.
 func (c *Coflow) BeganElsewhere() { c.partial = true }
 
