@@ -385,7 +385,7 @@ func (cl *claim) close() {
 	if cl.sender != nil {
 		cl.sender.drain()
 	}
-	if !cl.isJudged() { // No later agent has to wait for these bytes.
+	if !cl.isJudged() && !cl.hasPart() { // No later agent has to wait for these bytes, or to leave them out of a bill.
 		cl.unsave()
 		return
 	}
@@ -472,7 +472,6 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 		return false
 	}
 	s := cl.conn.service
-	cl.billLast()
 	cl.answer(ErrBroken)
 	cl.failure = cmp.Or(cl.failure, cl.doubted)
 	close(cl.over)

@@ -45,8 +45,6 @@ type connection struct {
 	obstructed bool        // The kernel had let it go at the last update.
 
 	pendingInjections injection
-
-	unbilled coflow.Bytes // It is negative while more has been subtracted for claims than the totals show. See bill.go.
 }
 
 // current returns the claim to which new bytes belong, or nil.

@@ -87,6 +87,9 @@ func (s *Service) UpdateCounts() {
 			cl.updateCounts()
 		}
 	}
+	if s.billing.isOpen {
+		s.commitBills()
+	}
 }
 
 func (cl *claim) updateCounts() {

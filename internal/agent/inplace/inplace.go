@@ -97,6 +97,7 @@ type Service struct {
 	cutOff       map[claimName]error // These claims' pods went while no agent ran, so no flow could tell their peers.
 	reservations map[clamp.Tuple]*Reservation
 	unclaimedState
+	billing         billing
 	floor           coflow.Rate // Each connection gets this much while either of its agents is absent.
 	lastNote        uint32      // This is the highest key that a claim's note has had.
 	wheel           timingWheel
@@ -155,6 +156,7 @@ func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 		lossNotes:    map[coflow.ID]uint32{},
 		claims:       map[coflow.Tenant]int{},
 		reservations: map[clamp.Tuple]*Reservation{},
+		billing:      billing{due: map[coflow.Source]coflow.Bytes{}},
 		running:      make(chan struct{}),
 		adopted:      make(chan struct{}, 1),
 		loaded:       make(chan struct{}),
@@ -248,6 +250,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 
 func (s *Service) takeOverKernel() {
 	s.locked.Core().Kernel.Use(s.kernel)
+	s.restoreBook()
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)
 	}
@@ -391,7 +394,7 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 }
 
 func (s *Service) forget(c *connection) {
-	c.bill()
+	c.billLast()
 	if s.byTuple[c.Tuple] == c {
 		delete(s.byTuple, c.Tuple)
 	}

@@ -164,6 +164,9 @@ func (c *connection) lookAtLanes(st clamp.State) {
 
 // Collect implements agent.InPlace.
 func (s *Service) Collect() {
+	if s.billing.isOpen {
+		defer s.commitBills()
+	}
 	if s.wheel.sweep == 0 || len(s.byNumber) == 0 && !s.kernel.HasRung() {
 		return
 	}

@@ -70,6 +70,7 @@ func (s *Service) unsaveLoss(id coflow.ID) {
 }
 
 func (cl *claim) unsave() {
+	cl.settlePart()
 	if cl.noteKey != 0 {
 		cl.conn.service.kernel.DeleteNote(cl.noteKey)
 		cl.noteKey = 0
@@ -107,6 +108,8 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	}
 	ticket, err := saved.read(trust.ReadTicket)
 	if saved.Ours && !saved.Established && !ticket.Coflow.Standing() { // Its program was never told yes, and may claim again.
+		c.doubtBill()
+		c.service.commitBills()
 		c.service.kernel.DeleteNote(key)
 		return
 	}
@@ -115,6 +118,8 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		cl, err = c.add(saved.claimTerms, ticket)
 	}
 	if err != nil {
+		c.doubtBill()
+		c.service.commitBills()
 		c.service.kernel.DeleteNote(key)
 		c.reportEscape(err)
 		return
@@ -123,7 +128,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
 	cl.noteKey = key
-	cl.part.isRestored = true
+	cl.part.isSettled = c.Bill().LastClaim == cl.Serial
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {

@@ -186,3 +186,40 @@ func TestUsageHasNothingTwiceThatWasUnderWayAtARelease(t *testing.T) {
 		t.Errorf("%d bytes have moved, and the ledger has %d", 2*size, billed)
 	}
 }
+
+// Each kill comes while both programs write, and the connection goes on at the floor.
+func TestUsageIsExactThroughKillsOfTheOpenersAgent(t *testing.T) {
+	testenv.Long(t)
+	const part = 400 * coflow.KB
+	for _, name := range []string{"unclaimed", "around a claim", "with no leader"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			cf, p := b.register(), b.connect(0, 1)
+			kill := func() { b.inject(fault.KillAgent, 0)() }
+			killAndAwait := func() { kill(); b.check(b.AwaitLeases(b.ctx)) }
+			var changes []func()
+			switch name {
+			case "unclaimed":
+				changes = []func(){killAndAwait, killAndAwait, func() { p.close(); kill() }}
+			case "around a claim":
+				release := func() { b.check(b.caller(0).Release(b.ctx, p.claimFor(cf))) }
+				changes = []func(){func() { b.claim(p, cf); kill() }, killAndAwait, func() { release(); kill() }, p.close}
+			case "with no leader":
+				endOutage := b.inject(fault.KillCoordinators, 0)
+				changes = []func(){kill, kill, func() { p.close(); kill(); endOutage() }}
+			}
+			size := coflow.Bytes(len(changes)) * part
+			go p.server.Write(make([]byte, size))
+			go p.client.Write(make([]byte, size))
+			for _, change := range changes {
+				must(io.CopyN(io.Discard, p.client, int64(part)))
+				must(io.CopyN(io.Discard, p.server, int64(part)))
+				change()
+			}
+			b.check(b.AwaitLeases(b.ctx))
+			b.sealWithWord(cf)
+			b.check(cluster.AwaitFinalCounts(b.ctx, b.job))
+			b.expectUsage(2*size, 20*time.Second)
+		})
+	}
+}

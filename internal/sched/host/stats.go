@@ -100,8 +100,8 @@ func (h *Host) Stats(now coflow.Time) Stats {
 	}
 }
 
-// Bill adds to the usage of connections that nobody has claimed. The shell counts those, since they also move while no agent runs.
-func (h *Host) Bill(s coflow.Source, n coflow.Bytes) { h.usage.AddUsed(s.Tenant, s.Application, n) }
+// Book is Usage as it stands. The shell adds the connections that nobody has claimed, since they also move while no agent runs.
+func (h *Host) Book() *usage.Book { return &h.usage }
 
 // Usage returns the book of unregistered traffic, with all bytes so far, for the shell to save and restore.
 func (h *Host) Usage() *usage.Book {

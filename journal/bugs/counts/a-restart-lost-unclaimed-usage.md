@@ -26,8 +26,6 @@ That left a hole. The receiving agent billed these bytes, so nobody billed what 
 The guess that "the kernel forgets a connection that ends meanwhile" was wrong: only an agent frees a slot. So all that a successor lacks is how much has been billed, and a pinned array that no program reads keeps that.
 The tests used to allow a tenth too little. They now demand the exact number, with either agent down, or both.
 
-**Limits.** A kill loses what was billed in the last quarter of a second. It cannot bill a byte twice.
-
 **Bytes under way at a claim.** We first accepted that these go unbilled, as a round trip's worth. A second reader measured 3 to 44 KB of 4 MB, in 10 of 20 runs, and that is a wrong answer all the same.
 The same reader had found that nothing at all was billed while a released claim waited for one unread byte.
 
@@ -39,7 +37,30 @@ The same reader had found that nothing at all was billed while a released claim 
 | **Subtract each claim's part from its start, and wait while that is unknown** | **0 of 40 MB, also if the server's agent is killed** |
 
 The first three each threw bytes away at a border, and each patch moved the border. The last is one rule, and is shorter than the two before it.
-Only a claim that an earlier agent began, or that the other host never answered, still forgoes bytes. With the opener's agent killed five times in 4 s of traffic, 7 to 9 MB of 40 were not billed, as the last quarter second before each kill is not (RL3, with no marked test).
+
+## A kill of the opener's agent (RL3)
+
+2027-01-10. With that agent killed five times in 4 s of traffic, 7 to 9 MB of 40 were not billed. A test with three kills had 0 of 2.4 MB, and 2.1 of 3.2 MB around a claim.
+
+**Causes.** There were three.
+
+- The kernel's cursor advanced with each visit, and the book reached the disk four times a second.
+- The successor did not know how much had been subtracted for a claim, so it gave up all that had moved while it was down.
+- Before a host's first lease, its bytes had no batch's name, and were not saved at all.
+
+| option | verdict |
+| --- | --- |
+| Advance the cursor after the append | Not built. A kill between the two, or after a report, bills twice. |
+| Tag each cursor with the book's version, and undo those that the disk lacks | Not built. Reports and the freeing of slots would wait for the disk, and an old disk would bill twice. |
+| **Keep the book beside the cursors, and commit both with one store** | **Chosen.** They last equally long, and the commit needs no system call. |
+
+The commit comes before the step that may report its bytes, so a batch never changes once it has been sent.
+A bill now says how many bytes are settled, and a claim's part is added only when its note goes. Until then any agent measures the part afresh, so the case of a restored claim is gone.
+
+**Cost.** A step in which something was billed encodes the book once. The kernel keeps 72 bytes for each slot, and 512 KB for the book.
+
+**Limits.** A crash of the host loses the kernel's copy, and so the last quarter of a second.
+A claim that the other host never answered still forgoes the bytes that moved while it waited, since that host may have counted them for the coflow. If its agent is killed in that wait, those include what moves until the next has started.
 
 ## A Service with one port listed
 
@@ -47,4 +68,4 @@ It ran free, unseen. With only its `port` listed, the agent took it for a server
 Now the kernel reports a pod's connection whose server names its host and sees other addresses. The agent asks the host's connection tracking for the real port, and counts an escape that names the remedy.
 Scheduling it instead would need the server's agent to take a port that its operator has not listed.
 
-**Tests.** `TestUsageSurvivesAKilledAgent`, `TestUsageHasWhatMovedWhileAnAgentWasDown`, `TestUsageHasEachByteOnceThroughClaimsAndRestarts` and `TestAServiceWithOnePortListedIsAnEscape` in `agent/inplace`, and `TestUnregisteredBytesAreCountedOnceThroughRestartsOfTheirAgent` in `coordinator`.
+**Tests.** `TestUsageSurvivesAKilledAgent`, `TestUsageIsExactThroughKillsOfTheOpenersAgent`, `TestUsageHasWhatMovedWhileAnAgentWasDown`, `TestUsageHasEachByteOnceThroughClaimsAndRestarts` and `TestAServiceWithOnePortListedIsAnEscape` in `agent/inplace`, and `TestUnregisteredBytesAreCountedOnceThroughRestartsOfTheirAgent` in `coordinator`.

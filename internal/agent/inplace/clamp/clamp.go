@@ -41,7 +41,8 @@ type Kernel struct {
 	loaded   *ebpf.Collection
 	mappings [][]byte
 	slots    []bpfSlot
-	billed   []billedEntry // by slot
+	accounts []account // by slot
+	book     *book
 	agent    *bpfAgent
 	read     [lane.Stages]reading
 	known    []bool // These slots have a Conn.
@@ -122,7 +123,7 @@ func (k *Kernel) load() error {
 	}
 	k.slots, err = share[bpfSlot](k, k.loaded.Maps["slots"])
 	if err == nil {
-		err = k.openBilled()
+		err = k.openBills()
 	}
 	if err != nil {
 		return err

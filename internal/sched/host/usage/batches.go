@@ -32,6 +32,7 @@ type batches struct {
 	unlogged       []Batch
 	mayBeStale     bool // They are from a disk, and no lease has come since.
 	wasAtRest      bool // By its last report, the host was draining and had no flow.
+	hasLease       bool
 	isConfirmed    bool // The leader says which batches the log has.
 }
 
@@ -78,7 +79,10 @@ func (b *Book) SettleDrain(r *wire.Report, draining bool) {
 
 // Hear takes a lease.
 func (b *Book) Hear(l *wire.Lease) {
-	b.isConfirmed = l.NextUsed != 0
+	if !b.hasLease && b.used != nil { // They can now have a name, or will be sent with none.
+		b.version++
+	}
+	b.hasLease, b.isConfirmed = true, l.NextUsed != 0
 	if !b.isConfirmed {
 		return
 	}
@@ -115,4 +119,27 @@ func (b *Book) Save() Saved {
 // Restore takes over what an earlier agent has saved.
 func (b *Book) Restore(saved Saved) {
 	b.version, b.after, b.unlogged, b.mayBeStale = saved.Version, saved.After, saved.Batches, true
+}
+
+// Kept is Saved for a store that takes each version before the next report. It can have the bytes that Save has no name for.
+type Kept struct {
+	Saved
+	Unnamed []wire.Used
+}
+
+// Keep leaves out only what is about to be sent with no name.
+func (b *Book) Keep() Kept {
+	kept := Kept{Saved: b.Save()}
+	if len(kept.Batches) == len(b.unlogged) && (b.isConfirmed || !b.hasLease) {
+		kept.Unnamed = slices.Clone(b.used)
+	}
+	return kept
+}
+
+// RestoreKept follows Restore, and does nothing if that had a later version.
+func (b *Book) RestoreKept(kept Kept) {
+	if kept.Version >= b.version {
+		b.Restore(kept.Saved)
+		b.used = append(b.used, kept.Unnamed...)
+	}
 }
