@@ -8,6 +8,7 @@
 #include "dscp.h"
 #include "endings.h"
 #include "gentle.h"
+#include "handshake.h"
 #include "intercept.h"
 #include "lane.h"
 #include "stale.h"
@@ -206,6 +207,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		if (is_held(&s, slot))
 			return hold(skb, link_header, slot, number, now);
 	}
+	if (may_meet_listener(slot) && !fit_cookie(skb, &s, slot))
+		return DROP;
 	note_urgent(slot, &s);
 	if (after(s.end_seq, slot->sent)) // This comes first, so that the agent sees no byte without its time.
 		record_departure(&slot->lanes, s.end_seq, now);

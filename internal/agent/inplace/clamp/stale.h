@@ -37,13 +37,6 @@ static __always_inline __u32 load_word(struct __sk_buff *skb, __u32 offset)
 	return bpf_ntohl(word);
 }
 
-static __always_inline void replace_word(struct __sk_buff *skb, __u32 tcp_offset, __u32 offset, __u32 was, __u32 value)
-{
-	__be32 word = bpf_htonl(value);
-	bpf_l4_csum_replace(skb, tcp_offset + offsetof(struct tcp_header, check), bpf_htonl(was), word, sizeof word);
-	bpf_skb_store_bytes(skb, offset, &word, sizeof word, 0);
-}
-
 // hide_cut takes from an ACK what TCP could time across a cut: an old timestamp's echo, and selective ACKs of older bytes.
 // TCP may then repeat bytes that have arrived. It never times a cumulative ACK that covers a repeated segment.
 __noinline int hide_cut(struct __sk_buff *skb, __u32 tcp_offset, __u32 header_size, __u32 sent_before_cut, __u32 clock_offset)

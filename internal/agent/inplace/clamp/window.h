@@ -5,6 +5,7 @@
 #pragma once
 
 #include "floor.h"
+#include "handshake.h"
 #include "holdable.h"
 #include "packet.h"
 
@@ -147,6 +148,7 @@ __noinline int become_own_window(struct __sk_buff *skb, __u32 link_header, __u32
 	__u64 now = bpf_ktime_get_ns();
 	if (limits_receiving(agent, slot, now))
 		window = least(window, receive_window(slot, ack, now));
-	struct tcp_header tcp = {.seq = bpf_htonl(slot->sent), .ack = bpf_htonl(ack), .words = sizeof tcp / 4 << 4, .window = bpf_htons(window)};
+	__u32 seq = may_meet_listener(slot) ? slot->ack_and_edge : slot->sent;
+	struct tcp_header tcp = {.seq = bpf_htonl(seq), .ack = bpf_htonl(ack), .words = sizeof tcp / 4 << 4, .window = bpf_htons(window)};
 	return rebuild(skb, link_header, slot, false, &tcp, sizeof tcp);
 }

@@ -1,0 +1,75 @@
+package inplace_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+)
+
+// These tests have servers that lack their sockets for a while, although their clients are connected.
+
+// onListener calls f with the descriptor of a host's server.
+func (b *testbed) onListener(host int, f func(fd int) error) {
+	b.check(must(b.servers[host].(syscall.Conn).SyscallConn()).Control(func(fd uintptr) { b.check(f(int(fd))) }))
+}
+
+// tcpCounter reads one of the counters that nstat shows.
+func (b *testbed) tcpCounter(host int, name string) int {
+	_, rest, _ := strings.Cut(b.run(host, "nstat", "--ignore", "--noupdate", "--zeros", name), name)
+	return must(strconv.Atoi(strings.Fields(rest)[0]))
+}
+
+func TestABurstThatOverflowsABacklogUnderSYNCookiesIsNotReset(t *testing.T) {
+	const clients, request = 8, 1000 // Plain TCP would send that in one segment.
+	for name, dead := range map[string][]int{"with both agents": nil, "without the client's": {0}, "without the server's": {1}} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			for _, host := range dead {
+				b.inject(fault.KillAgent, host)
+			}
+			b.onListener(1, func(fd int) error { return syscall.Listen(fd, 1) })
+			b.run(1, "sysctl", "net.ipv4.tcp_syncookies=2")
+			b.run(1, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp dport 8080 tcp flags ack drop")
+			var conns []net.Conn
+			for range clients { // The backlog is empty, so each gets its cookie.
+				conn := must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String()))
+				defer conn.Close()
+				b.check(conn.SetDeadline(time.Now().Add(time.Minute)))
+				conns = append(conns, conn)
+			}
+			b.run(1, "nft", "delete table inet t")
+			for _, conn := range conns {
+				must(conn.Write(make([]byte, request)))
+			}
+			b.eventually("the requests have been refused again and again", func() bool {
+				return b.tcpCounter(1, "TcpExtListenOverflows") >= 3*clients || b.tcpCounter(1, "TcpExtSyncookiesFailed") > 0
+			})
+			b.onListener(1, func(fd int) error { return syscall.Listen(fd, clients) })
+			go echoAll(b.servers[1])
+			for i, conn := range conns {
+				if _, err := io.ReadFull(conn, make([]byte, request)); err != nil {
+					t.Errorf("client %d: %v", i, err)
+				}
+			}
+		})
+	}
+}
+
+func echoAll(server net.Listener) {
+	for conn, err := server.Accept(); !errors.Is(err, net.ErrClosed); conn, err = server.Accept() {
+		if err == nil {
+			go func() {
+				defer conn.Close()
+				io.Copy(conn, conn)
+			}()
+		}
+	}
+}
