@@ -156,6 +156,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [What a slow port wastes on connections in place](decisions/what-a-slow-port-wastes.md)
 - 2027-01-08 [Blocks in place](decisions/blocks-in-place.md)
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
+- 2027-01-10 [Attaching on Linux 6.1](decisions/linux-6.1.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)
 - 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)

@@ -107,8 +107,8 @@ func (s *Service) followInterfaces() {
 		}
 		d := &s.diagnosis
 		for _, move := range moves {
-			s.log.Warn("another tcx program ran before the agent's, which has moved in front again", "interface", move.Interface, "programs", move.Programs)
-			d.Overtaken = fmt.Sprintf("the tcx programs with the IDs %v ran before the agent's on %s", move.Programs, move.Interface)
+			s.log.Warn("another program ran before the agent's, which has moved in front again", "interface", move.Interface, "programs", move.Programs)
+			d.Overtaken = fmt.Sprintf("the programs with the IDs %v ran before the agent's on %s", move.Programs, move.Interface)
 			d.OvertakenAt = time.Now()
 		}
 		if err != nil && !slices.Equal(faults, d.Faults) {

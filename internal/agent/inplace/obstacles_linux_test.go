@@ -271,7 +271,7 @@ func TestAnotherToolsProgramInFrontIsOvertaken(t *testing.T) {
 	p := b.claim(b.connect(0, 1), cf)
 	near, far := b.cutIn(0), b.cutIn(1)
 	if took := b.transfer(p.server, p.client, size); took < (promised * capacity).Time(size) {
-		b.expectEscapes(1, 1, "another tcx program in front")
+		b.expectEscapes(1, 1, "another program in front")
 	}
 	b.eventually("the agents' programs are first", func() bool { return !near() && !far() })
 	later := b.claim(b.connect(0, 1), cf)

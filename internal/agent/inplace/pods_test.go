@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -170,6 +172,32 @@ func TestPodsAreScheduledThroughTheirAgentsRestarts(t *testing.T) {
 			b.restartAgentsBetween(near, far)
 		})
 	}
+}
+
+// test/kernels runs this on a kernel without tcx, where only a pin ties a pod's programs to their agent.
+func TestPodsAreScheduledUntilTheProgramsAreRemoved(t *testing.T) {
+	b := newPodbed(t, false, intercepting(2))
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	p := b.between(near, far)
+	b.expectScheduled(p)
+	b.expectNoPodEscaped()
+
+	slots := must(ebpf.LoadPinnedMap(filepath.Join(b.pins(0), "slot_numbers"), nil))
+	defer slots.Close()
+	countSlots := func() (n int) {
+		for key := must(slots.NextKeyBytes(nil)); key != nil; key = must(slots.NextKeyBytes(key)) {
+			n++
+		}
+		return n
+	}
+	b.inject(fault.KillAgent, 0)
+	b.forgetKernel(0)
+	b.eventually("a new connection of the pod is left alone", func() bool {
+		before := countSlots()
+		b.between(near, far).close()
+		return countSlots() == before
+	})
+	b.transfer(p.client, p.server, 100*coflow.KB)
 }
 
 // restartAgentsBetween checks a connection unclaimed, claimed, and flooded while each agent is killed.

@@ -26,7 +26,7 @@ const (
 type InPlace struct {
 	// Interfaces spares connections a tunnel's copies, and lets them outlive their agent: at 25 Gbps two agents used 1.4 cores,
 	// against over 9 for tunnels (docs/performance.md). It is off because it loads BPF programs, which needs three capabilities
-	// and Linux 6.6. Turn it on where hosts have both, and jobs use TCP. See journal/decisions/in-place.md.
+	// and Linux 6.1. Turn it on where hosts have both, and jobs use TCP. See journal/decisions/in-place.md.
 	Interfaces []string `toml:"interfaces,omitempty"`
 	Pins       string   `toml:"pins,omitempty"`       // a directory on a BPF file system
 	ProbePort  uint16   `toml:"probe_port,omitempty"` // where `shufflefair doctor` on other hosts connects

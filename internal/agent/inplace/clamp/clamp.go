@@ -91,7 +91,7 @@ func explain(err error) error {
 	case errors.Is(err, unix.EACCES):
 		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
 	case errors.Is(err, ebpf.ErrNotSupported):
-		return fmt.Errorf("the agent needs Linux 6.6 or later, built with BTF and CONFIG_BPF_EVENTS: %w", err)
+		return fmt.Errorf("the agent needs Linux 6.1 or later, built with BTF and CONFIG_BPF_EVENTS: %w", err)
 	}
 	return err
 }

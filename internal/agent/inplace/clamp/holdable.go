@@ -35,7 +35,7 @@ var obstacleTexts = map[Obstacle]string{
 	IPsec:             "IPsec transforms its packets",
 	Repair:            "its socket is being saved or restored, with TCP_REPAIR",
 	UnlistedInterface: "its packets use an interface that is not in in_place.interfaces",
-	Bypassed:          "its packets miss the agent's programs, by another interface or through another tcx program in front",
+	Bypassed:          "its packets miss the agent's programs, by another interface or through another program in front",
 	Translated:        "its addresses are translated other than by its pod's own host, or its socket is in another network namespace",
 	NoSlot:            "the kernel's table of connections is full",
 	UnknownHost:       "it was opened before the agent knew that address of its server's host",

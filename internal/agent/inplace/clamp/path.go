@@ -7,14 +7,14 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/link"
+
+	"github.com/shufflefair/shufflefair/internal/sys/packethook"
 )
 
 // This file keeps the programs on the packets' path, and tells of the connections that went around them. Its half in the
@@ -133,29 +133,20 @@ func (p *path) nameOf(index uint32) string {
 	return fmt.Sprint("number ", index)
 }
 
-// A hook is one direction of one interface.
-type hook struct {
-	link.TCXOptions
-	device, pin string
-}
-
-func (k *Kernel) hooks() (hooks []hook) {
+func (k *Kernel) hooks() (hooks []packethook.Hook) {
 	for _, device := range k.present() {
 		hooks = append(hooks, k.hooksOf(device, linkPrefix)...)
 	}
 	return hooks
 }
 
-func (k *Kernel) hooksOf(device net.Interface, pinPrefix string) (hooks []hook) {
-	for name, direction := range map[string]ebpf.AttachType{"on_ingress": ebpf.AttachTCXIngress, "on_egress": ebpf.AttachTCXEgress} {
+func (k *Kernel) hooksOf(device net.Interface, pinPrefix string) (hooks []packethook.Hook) {
+	for name, egress := range map[string]bool{"on_ingress": false, "on_egress": true} {
 		if carriesBareIP(device) {
 			name += "_ip"
 		}
-		hooks = append(hooks, hook{
-			TCXOptions: link.TCXOptions{Interface: device.Index, Program: k.loaded.Programs[name], Attach: direction, Anchor: link.Head()},
-			device:     device.Name,
-			pin:        filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", pinPrefix, name, device.Index)),
-		})
+		pin := filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", pinPrefix, name, device.Index))
+		hooks = append(hooks, packethook.Hook{Device: device, Egress: egress, Program: k.loaded.Programs[name], Pin: pin})
 	}
 	return hooks
 }
@@ -170,14 +161,9 @@ func (k *Kernel) attach() error {
 	return errors.Join(k.listInterfaces(k.namespace, hooks), k.detachAllBut(linkPrefix, hooks))
 }
 
-// attachAll replaces a predecessor's programs in their links, so that no packet passes between the two.
-func attachAll(hooks []hook) error {
+func attachAll(hooks []packethook.Hook) error {
 	for _, h := range hooks {
-		if h.updateLink() == nil {
-			continue
-		}
-		err := h.attachFirst()
-		if err != nil {
+		if err := h.Attach(); err != nil {
 			return err
 		}
 	}
@@ -185,68 +171,23 @@ func attachAll(hooks []hook) error {
 }
 
 // listInterfaces tells the programs where in a namespace they are attached.
-func (k *Kernel) listInterfaces(namespace uint64, hooks []hook) error {
+func (k *Kernel) listInterfaces(namespace uint64, hooks []packethook.Hook) error {
 	var keys []bpfInterface
 	if namespace == k.namespace { // What escapes is counted even while it has no interface.
 		keys = append(keys, bpfInterface{Namespace: namespace})
 	}
 	for _, h := range hooks {
-		keys = append(keys, bpfInterface{Namespace: namespace, Index: uint64(h.Interface)}, bpfInterface{Namespace: namespace})
+		keys = append(keys, bpfInterface{Namespace: namespace, Index: uint64(h.Device.Index)}, bpfInterface{Namespace: namespace})
 	}
 	return replaceSet(k.loaded.Maps["interfaces"], keys, func(key bpfInterface) bool { return key.Namespace == namespace })
 }
 
-func (h hook) updateLink() error {
-	old, err := link.LoadPinnedLink(h.pin, nil)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	return old.Update(h.Program)
-}
-
-// attachFirst detaches the program if need be, since a hook takes it only once. The packets that pass meanwhile are like
-// any others that go around.
-func (h hook) attachFirst() error {
-	if old, err := link.LoadPinnedLink(h.pin, nil); err == nil {
-		_ = errors.Join(old.Detach(), old.Unpin(), old.Close()) // If the link or its pin stays, the new one fails.
-	}
-	attached, err := link.AttachTCX(h.TCXOptions)
-	if err != nil {
-		return fmt.Errorf("attaching to %s: %w", h.device, err)
-	}
-	defer attached.Close()
-	return attached.Pin(h.pin)
-}
-
-// inFront returns the programs that get a packet before this one does, and can keep it from this one.
-func (h hook) inFront() (others []ebpf.ProgramID, err error) {
-	info, err := h.Program.Info()
-	if err != nil {
-		return nil, err
-	}
-	own, _ := info.ID() // Every kernel that can run the programs tells it.
-	attached, err := link.QueryPrograms(link.QueryOptions{Target: h.Interface, Attach: h.Attach})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", h.device, err)
-	}
-	for _, program := range attached.Programs {
-		if program.ID == own {
-			return others, nil
-		}
-		others = append(others, program.ID)
-	}
-	return nil, fmt.Errorf("the agent's programs have been detached from %s: restart the agent", h.device)
-}
-
-func (k *Kernel) detachAllBut(pinPrefix string, wanted []hook) error {
+func (k *Kernel) detachAllBut(pinPrefix string, wanted []packethook.Hook) error {
 	paths, err := filepath.Glob(filepath.Join(k.pins, pinPrefix+"*"))
-	for _, path := range paths {
-		if !slices.ContainsFunc(wanted, func(h hook) bool { return h.pin == path }) {
-			err = errors.Join(err, os.Remove(path))
-		}
-	}
-	return err
+	unwanted := slices.DeleteFunc(paths, func(path string) bool {
+		return slices.ContainsFunc(wanted, func(h packethook.Hook) bool { return h.Pin == path })
+	})
+	return errors.Join(err, packethook.Remove(unwanted...))
 }
 
 // An Overtaking is a move of the programs in front of another tool's.
@@ -271,11 +212,14 @@ func (k *Kernel) FollowInterfaces() (moves []Overtaking, err error) {
 	}
 	k.giveNotice()
 	for _, h := range k.hooks() {
-		others, failure := h.inFront()
+		others, failure := h.InFront()
+		if errors.Is(failure, packethook.ErrDetached) {
+			failure = fmt.Errorf("the agent's programs have been detached from %s: restart the agent", h.Device.Name)
+		}
 		if slices.ContainsFunc(others, func(id ebpf.ProgramID) bool { return !k.overtaken[id] }) {
-			failure = h.attachFirst()
+			failure = h.AttachFirst()
 			k.detached = k.detached || failure != nil
-			moves = append(moves, Overtaking{h.device, others})
+			moves = append(moves, Overtaking{h.Device.Name, others})
 		}
 		err = cmp.Or(err, failure)
 	}

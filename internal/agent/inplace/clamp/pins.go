@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/btf"
-	"github.com/cilium/ebpf/link"
+	"github.com/cilium/ebpf/features"
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/sys/packethook"
 )
 
 // A build takes over another's maps, and with them its connections, only if it lays them out alike. The kernel compares
@@ -52,17 +52,14 @@ func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
 // Dropped returns how many connections Open has let go, because another build's maps held them.
 func (k *Kernel) Dropped() int { return k.dropped }
 
-// checkKernel tries the newest thing that the programs need. The verifier of an older kernel would not name the cause.
+// checkKernel looks for what the programs need, since the verifier would not name the cause.
 func checkKernel() error {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.Return()}})
+	err := features.HaveProgramType(ebpf.SchedCLS)
 	if err != nil {
 		return err
 	}
-	defer program.Close()
-	const noInterface = math.MaxInt32
-	_, err = link.AttachTCX(link.TCXOptions{Interface: noInterface, Program: program, Attach: ebpf.AttachTCXIngress})
-	if errors.Is(err, ebpf.ErrNotSupported) {
-		return lacking("tcx, the hook for an interface's packets that came with Linux 6.6")
+	if errors.Is(features.HaveMapType(ebpf.UserRingbuf), ebpf.ErrNotSupported) { // Vendors' kernels have old numbers and new BPF.
+		return lacking("the BPF of Linux 6.1")
 	}
 	_, err = os.Stat("/sys/kernel/btf/vmlinux")
 	if errors.Is(err, os.ErrNotExist) {
@@ -117,8 +114,9 @@ func Remove(pins string) (removed bool, err error) {
 	if errors.Is(err, os.ErrNotExist) || err == nil && !isOnBPFFileSystem(pins) {
 		return false, nil
 	}
+	var paths []string
 	for _, entry := range entries {
-		err = errors.Join(err, os.Remove(filepath.Join(pins, entry.Name())))
+		paths = append(paths, filepath.Join(pins, entry.Name()))
 	}
-	return len(entries) > 0, err
+	return len(entries) > 0, errors.Join(err, packethook.Remove(paths...))
 }

@@ -17,9 +17,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cilium/ebpf/link"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/packethook"
 )
 
 // The same programs are attached inside each pod's network namespace, with the host's maps. There they meet the socket's
@@ -133,26 +132,17 @@ type podSet struct {
 	cutOffUnseen map[uint64]bool // These cookies' namespaces had lost all their interfaces when this agent started.
 }
 
-// findCutOff goes by the pinned links, which outlive their interfaces.
+// findCutOff goes by the pins, which outlive their interfaces.
 func (s *podSet) findCutOff(pins string) {
 	s.cutOffUnseen = map[uint64]bool{}
 	paths, _ := filepath.Glob(filepath.Join(pins, podPrefix+"*")) // tidyUpAfter reports that error.
+	orphans := packethook.Orphans(paths)
 	for _, path := range paths {
 		var cookie uint64
 		_, _ = fmt.Sscanf(filepath.Base(path), podPrefix+"%d", &cookie) // No namespace has the cookie 0.
 		others, hasOthers := s.cutOffUnseen[cookie]
-		s.cutOffUnseen[cookie] = (others || !hasOthers) && isDetached(path)
+		s.cutOffUnseen[cookie] = (others || !hasOthers) && slices.Contains(orphans, path)
 	}
-}
-
-func isDetached(pin string) bool {
-	pinned, err := link.LoadPinnedLink(pin, nil)
-	if err != nil {
-		return false
-	}
-	defer pinned.Close()
-	info, err := pinned.Info()
-	return err == nil && info.TCX() != nil && info.TCX().Ifindex == 0
 }
 
 // ownNamespace is never closed, since a thread that is in a pod must be able to return.
@@ -298,7 +288,7 @@ func (k *Kernel) attachIn(p *Pod) error {
 		return err
 	}
 	var found podNetwork
-	var hooks []hook
+	var hooks []packethook.Hook
 	for _, device := range all {
 		addresses := addressesOf(device)
 		if len(addresses) > 0 && device.Flags&net.FlagLoopback == 0 && canTakePrograms(device) {

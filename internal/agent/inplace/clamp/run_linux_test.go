@@ -48,7 +48,7 @@ func TestDestroyingAConnectionThatHasGoneLeavesItsListener(t *testing.T) {
 	accept()
 }
 
-// test/kernels runs this on a kernel that lacks the hook for packets, and whose verifier is as strict as that of Linux 6.6.
+// test/kernels runs this on older kernels, whose verifiers are stricter.
 func TestTheVerifierAcceptsEveryProgram(t *testing.T) {
 	if !isPrivileged() {
 		testenv.Missing(t, errors.New("loading a program needs root"))
