@@ -19,8 +19,8 @@ import (
 // so with SetLinger(0). The methods of a tls.Conn on top of it only write TLS's closing message, so call this CloseWrite too.
 //
 // A server that fails closes like one that has finished. So a job that reads to the end of a server's stream must check what
-// it got, and call Scope.ConfirmReceived. Without that call the coflow is also Unverified if a connection has carried TLS,
-// which hides its end, or the job has left any byte for the block to discard.
+// it got, and call Scope.ConfirmReceived. A protocol such as TLS has an end of its own, which the block cannot see. So
+// without that call the coflow is Unverified if a server has sent any byte at all.
 //
 // A connection whose write outlasts the job by a second is reset. An io.Copy counts as one write, so a proxy must call
 // CloseWrite before it stops its copy. Scope.DialContext says how a library's connections end.
@@ -95,7 +95,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.scope.noteServersEnd(c)
 	}
 	c.noteReset(err)
-	c.noteTLS(p[:n])
+	if n > 0 {
+		c.scope.unsure.Store(true)
+	}
 	c.locked(func() {
 		if !errors.Is(err, net.ErrClosed) {
 			c.reading, c.readFailed = false, err != nil && err != io.EOF
@@ -110,13 +112,6 @@ func (c *Conn) Read(p []byte) (int, error) {
 // WriteTo is as in TCP.
 func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
 
-// noteTLS withholds the receivers' word, since a reader of TLS stops at a closing message that the block cannot see.
-func (c *Conn) noteTLS(p []byte) {
-	if isHello(p) {
-		c.scope.unsure.Store(true)
-	}
-}
-
 func (c *Conn) noteReset(err error) {
 	if errors.Is(err, syscall.ECONNRESET) {
 		c.locked(func() { c.wasReset = true })
@@ -128,7 +123,6 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) == 0 { // This makes up for no write that has failed.
 		return c.TCPConn.Write(p)
 	}
-	c.noteTLS(p)
 	own := false // It is no part of a request.
 	c.locked(func() {
 		c.framed = c.framed || c.stream == empty && (isHandshake(p) || c.library && bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")))
@@ -175,7 +169,7 @@ func (c *Conn) watch(own bool, write func() (int64, error)) (n int64, err error)
 }
 
 // SyscallConn is as in TCP. A write through it that fails goes unseen, so the job must then fail too. A read through it
-// counts as one that has reached the server's end.
+// counts as one that has reached the server's end, and a call of Control as one that has brought bytes.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 	raw, err := c.TCPConn.SyscallConn()
 	if err != nil {
@@ -188,6 +182,11 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 type rawConn struct {
 	syscall.RawConn
 	conn *Conn
+}
+
+func (r rawConn) Control(f func(fd uintptr)) error {
+	r.conn.scope.unsure.Store(true)
+	return r.RawConn.Control(f)
 }
 
 func (r rawConn) Read(f func(fd uintptr) (done bool)) error {

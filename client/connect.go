@@ -240,8 +240,8 @@ func whyBroken(events *json.Decoder, symptom error) error {
 // calls CloseWrite first. That ends a failed request cleanly too.
 //
 // Two things happen to a library's sound connections and to its broken ones alike: it reads the server's end, or leaves
-// bytes unread. TLS hides which it was. After any of these Client.Coflow succeeds, but leaves the coflow Unverified unless
-// the job calls ConfirmReceived.
+// bytes unread. After those, as after any answer, Client.Coflow succeeds, but leaves the coflow Unverified unless the job
+// calls ConfirmReceived.
 func (s *Scope) DialContext(_ context.Context, _, address string) (net.Conn, error) {
 	host, digits, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(digits, 10, 16)

@@ -12,13 +12,6 @@ func isHandshake(p []byte) bool {
 	return len(p) > 1 && (p[0] == changeCipher || p[0] == handshake) && p[1] == 3
 }
 
-// isHello reports whether p begins with the first message of a handshake, which may follow an exchange in clear text.
-func isHello(p []byte) bool {
-	const clientHello, serverHello = 1, 2
-	return len(p) > recordHeader+1 && isHandshake(p) && p[2] <= 4 &&
-		(p[recordHeader] == clientHello || p[recordHeader] == serverHello) && p[recordHeader+1] == 0
-}
-
 // mayBeAlert reports whether p looks like one record that holds an alert.
 func mayBeAlert(p []byte) bool {
 	return len(p) > recordHeader && p[1] == 3 && bodySize(p) == len(p)-recordHeader && mayHeadAlert(p)

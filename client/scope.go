@@ -49,8 +49,9 @@ func UntilDelivered() CoflowOption {
 //
 // The job ends each connection with CloseWrite: see Conn. When it returns nil and no connection is known to have broken, Coflow
 // discards any answers that the job has not begun to read, and waits until the servers have closed. Then it seals the coflow, and
-// waits for its end. The seal gives the receivers' word if the agents saw every byte read, none was discarded or in TLS, and the
-// job has read no server's end, or else only after ConfirmReceived. If job fails, a connection breaks or ctx ends, Coflow
+// waits for its end. The seal gives the receivers' word if the job has only sent, and the agents saw every byte read. Only
+// the job knows whether an answer is whole, so any other coflow is Unverified unless it calls ConfirmReceived.
+// If job fails, a connection breaks or ctx ends, Coflow
 // resets the open sockets and cancels the coflow, also one that is still queued.
 func (c *Client) Coflow(ctx context.Context, name string, job func(*Scope) error, options ...CoflowOption) (result Coflow, _ error) {
 	entrance, err := c.hostName(ctx)
@@ -194,8 +195,8 @@ func (s *Scope) AcceptBroken() { s.acceptBroken.Store(true) }
 
 // ConfirmReceived passes on the word of the job's receivers that they have all their bytes: each upload has been answered,
 // and each download read and found whole. The coflow is then Complete however its connections have ended.
-// A job needs it if it reads to a server's end, or speaks TLS, which hides that end, and whose closing message to a server that
-// has hung up looks like a lost upload. It includes AcceptBroken, and is off until called because nothing checks it.
+// A job that reads anything needs it for that ending. Its block even fails without it if it reads to a server's end, or if
+// TLS's closing message to a server that has hung up looks like a lost upload. It includes AcceptBroken, and is off until called because nothing checks it.
 func (s *Scope) ConfirmReceived() {
 	s.AcceptBroken()
 	s.received.Store(true)

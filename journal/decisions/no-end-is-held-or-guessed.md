@@ -50,7 +50,17 @@ That looks at bytes, which [lost data before](an-end-needs-a-word-or-no-reader.m
 
 net/http reads a server's end when an idle connection times out, and also when only that end marks a body. Failing the block would break sound jobs at random, and trusting it would complete a truncated download. So the block succeeds, and its coflow is unverified. The same goes for a break after the closing message alone, which HTTPS without keep-alives meets often.
 
-**TLS earns no word.** A Go block first followed the records' headers, and gave the word unless one looked like an alert. It also took up to 128 discarded bytes of TLS or HTTP/2 for a goodbye. Both were guesses: an alert can be padded, and "no room" is shorter than that. A Python job with `wrap_bio` read to the closing message unseen. Tests showed each of those blocks complete. Now a discarded byte, or a handshake above the socket, leaves the block a success and its coflow unverified. That costs every Go job with HTTPS a call of `ConfirmReceived`. Python's `wrap_socket` and asyncio's streams keep the word, since the block sees their reads above TLS. A handshake through Python's bare descriptor still goes unseen (RL2).
+**TLS earns no word.** A Go block first followed the records' headers, and gave the word unless one looked like an alert. It also took up to 128 discarded bytes of TLS or HTTP/2 for a goodbye. Both were guesses: an alert can be padded, and "no room" is shorter than that. A Python job with `wrap_bio` read to the closing message unseen. Tests showed each of those blocks complete. Now a discarded byte, or a handshake above the socket, leaves the block a success and its coflow unverified. That costs every Go job with HTTPS a call of `ConfirmReceived`. A handshake through Python's bare descriptor still went unseen (RL2), which the next rule mends.
+
+**No answer earns the word (RL2, 2027-01-10).** The block looked for a hello at the start of each write. Four new cases hid it, and each ended complete on a download that its server had cut short: a hello in pieces, and one through the bare descriptor, in Go and in Python.
+
+| option | result |
+| --- | --- |
+| Carry the search across calls, and count bytes against the kernel's to find unseen reads. | Not built. It searches every byte, mistakes a captured handshake in a file for TLS, and still misses any other protocol whose failing server closes in band, as SSH's does. |
+| Look for a closing message in the last bytes read. | Not built. An alert can be padded, so it keeps 16 KB of each read, and has the same gap. |
+| **A block gives the word by itself only if no server has sent its job a byte.** | Chosen. Both searches are deleted. |
+
+The block does know that every byte which the job wrote and ended was read. Of an answer it knows nothing. A job that reads one still succeeds, and needs one call for `complete`. Without that, its end waits for the hosts' next reports, and for a leader. Where Python's descriptor is out of sight, the kernel's count of received bytes decides, so a child's upload keeps the word. Go has no such case to keep, and doubts any call of `Control`.
 
 **urllib3's full pool** closes a spare connection while it handles `queue.Full`. Without the stack, that looks like a job whose own queue is full. It is reset, and if it had its answer the block succeeds unverified.
 
@@ -79,7 +89,7 @@ It saves the wait. Blocks that fetch 20 KB in place took these median millisecon
 | before | 34.5, 41.9, 47.5 | 65.6, 62.3, 69.3 |
 | after | 13.5, 13.8, 13.3 | 13.7, 14.8, 13.1 |
 
-With no word from the job, requests and urllib3 2.7 completed when they reused connections, met `Connection: close`, or found idle ones dropped. With 30 threads on a pool of 10 they succeeded unverified.
+Before answers lost the word, requests and urllib3 2.7 completed when they reused connections, met `Connection: close`, or found idle ones dropped. With 30 threads on a pool of 10 they succeeded unverified.
 
 ## Dask's forgotten coflow (QJ3)
 

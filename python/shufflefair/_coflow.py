@@ -232,9 +232,9 @@ class Coflow:
     def confirm_received(self) -> None:
         """Passes on the receivers' word that they have everything: each upload has been answered, and each download found whole.
 
-        The coflow is then complete however its connections have ended. A job needs this if it reads to a server's end, since
-        a server that fails closes like one that has finished. So does one that speaks TLS, whose closing message to a peer
-        that has closed looks like a lost upload. It includes `accept_broken`.
+        The coflow is then complete however its connections have ended. Without this a job that reads anything leaves it
+        unverified, since only the job knows whether an answer is whole. The block even raises if the job reads to a server's
+        end, or if TLS's closing message to a peer that has closed looks like a lost upload. It includes `accept_broken`.
         """
         # This is off until called, because nothing checks it. See journal/decisions/no-end-is-held-or-guessed.md.
         self._received = self._accept_broken = True

@@ -21,6 +21,7 @@ CLEAN = struct.pack("ii", 0, 0)
 KEEP_ALIVE_SECONDS = 15
 CLOSE_WAIT = 8  # In this state of Linux, only the peer has ended its stream.
 ENDED_BY_PEER = (6, 7, CLOSE_WAIT, 9, 11)  # So it has in TIME_WAIT, CLOSE, LAST_ACK and CLOSING, or has reset it.
+TCP_INFO = struct.Struct("B127xQ")  # Linux's state of a socket, and the bytes that it has received. The peer's end is one.
 SO_MEMINFO = 55  # Its first number is the memory of what waits to be read. The peer's end has some until a read takes it.
 TCP_INQ = 36  # With this option of Linux, a read tells how much is left. The peer's end counts as a byte for ever.
 
@@ -74,6 +75,15 @@ def has_taken_end(s: socket.socket) -> bool:
         with contextlib.suppress(OSError):
             has_ended = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] in ENDED_BY_PEER
             return has_ended and not s.getsockopt(socket.SOL_SOCKET, SO_MEMINFO)
+    return True
+
+
+def has_received(s: socket.socket) -> bool:
+    """Reports whether the peer may have sent a byte."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError, struct.error):
+            state, received = TCP_INFO.unpack(s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size))
+            return bool(received > (state in ENDED_BY_PEER))
     return True
 
 

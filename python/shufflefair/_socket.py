@@ -106,17 +106,13 @@ class Watched(socket.socket):
         return sent
 
     def send(self, data: Any, /, *args: Any) -> int:
-        self._stream.note_write(data)
         return self._send_some(super().send, memoryview(data).nbytes, data, *args)
 
     def sendmsg(self, buffers: Any, /, *args: Any) -> int:
         buffers = list(buffers)
-        for data in buffers:
-            self._stream.note_write(data)
         return self._send_some(super().sendmsg, sum(memoryview(data).nbytes for data in buffers), buffers, *args)
 
     def sendall(self, data: Any, /, *args: Any) -> None:
-        self._stream.note_write(data)
         with self._writing(UNKNOWN_REST):
             super().sendall(data, *args)
             self._stream.unsent.difference_update((REST_OF_SEND, FAILED_SEND))

@@ -14,13 +14,11 @@ from __future__ import annotations
 import contextlib
 import enum
 import os
-import re
 import socket
 import sys
 import threading
 import time
 from collections.abc import Callable
-from typing import Any
 
 from . import _kernel
 from ._sharing import Sharing
@@ -29,8 +27,6 @@ from ._sharing import Sharing
 WRITE_PATIENCE = 1.0
 # So many bytes that nobody can read are dropped, to let an upload finish. TLS's tickets and closing message fit.
 MAX_DISCARDED = 1 << 16
-# The header of a record of TLS, and that of the first message of a handshake.
-HELLO = re.compile(rb"\x16\x03[\x00-\x04]..[\x01\x02]\x00", re.DOTALL)
 
 LEFT_BEHIND = (
     "it was reset, since its descriptor or its file was handed out, and the block cannot tell whether all was sent: "
@@ -62,7 +58,7 @@ class ServersEnd(enum.Enum):
 
     UNREAD = enum.auto()
     READ = enum.auto()
-    UNKNOWN = enum.auto()  # It came with the last bytes of a read through a bare descriptor, or in the program's own TLS.
+    UNKNOWN = enum.auto()  # It has read bytes, and those may hold an end that the block cannot see, as TLS's closing message.
 
 
 class Stream:
@@ -73,6 +69,7 @@ class Stream:
         self.sharing = Sharing(kept)
         self.state = State.OPEN
         self.answered = False  # The program has read something since it began its last write.
+        self._has_read = False
         self.read_the_end = False
         self.reads_ahead = False  # A buffer reads for the program, and sets `read_the_end` when that comes to it.
         self.reads_unseen = False
@@ -84,7 +81,6 @@ class Stream:
         self.dropped = False  # What closes it may be a finalizer, which does not speak for the program.
         self.abortive = False  # The program has asked that a close should reset it.
         self.has_tls = False
-        self._sent_hello = False  # Something above the socket has begun a handshake of TLS.
         self.left_to_tcp = False  # The program has closed it, and TCP's rule holds for bytes that are unread.
         self.discarded = 0
         self.writers: list[int] = []  # the threads that are in a write
@@ -100,30 +96,20 @@ class Stream:
 
     def note_read(self, count: int) -> None:
         self.answered |= count > 0
+        self._has_read |= count > 0
         self.read_the_end |= not count and not self.reads_ahead
         self._took_end_in_sight = not count or _kernel.has_taken_end(self.kept)
 
-    def note_write(self, data: Any) -> None:
-        with contextlib.suppress(TypeError, ValueError, BufferError):  # The write itself refuses such an argument.
-            self._sent_hello |= HELLO.match(data) is not None
-
     def servers_end(self) -> ServersEnd:
-        """TLS above the socket hides its closing message, unless it is asyncio's and its reader is watched."""
-        end = self._end_in_tcp()
-        is_hidden = self._sent_hello and not (self.has_tls and self.reads_ahead)
-        return ServersEnd.UNKNOWN if end is ServersEnd.UNREAD and is_hidden else end
-
-    def _end_in_tcp(self) -> ServersEnd:
-        """Is asked once the agent has seen all bytes read. The kernel shows whether anybody has taken the server's end."""
+        """Is asked once the agent has seen all bytes read. The kernel shows what has been taken out of the block's sight."""
         if self.read_the_end:
             return ServersEnd.READ
-        if not (self.reads_unseen or self.sharing.handed_out or self.sharing.was_forked):
-            return ServersEnd.UNREAD
-        if self._left_to_a_reader:
-            return ServersEnd.READ
-        if self._took_end_in_sight:
-            return ServersEnd.UNKNOWN
-        return ServersEnd.READ if _kernel.has_taken_end(self.kept) else ServersEnd.UNREAD
+        if self.reads_unseen or self.sharing.handed_out or self.sharing.was_forked:
+            if self._left_to_a_reader or (not self._took_end_in_sight and _kernel.has_taken_end(self.kept)):
+                return ServersEnd.READ
+            if _kernel.has_received(self.kept):
+                return ServersEnd.UNKNOWN
+        return ServersEnd.UNKNOWN if self._has_read else ServersEnd.UNREAD
 
     def reset(self, why: str = "") -> None:
         """A forked process only closes its own descriptor."""

@@ -500,7 +500,7 @@ class Rules(unittest.TestCase):
         outcomes = self.serve(greet)
         with self.client.coflow() as c:
             asyncio.run(fetch(c, True, "a clean end after 0 bytes"))
-        self.assertEqual(c.state, "complete")
+        self.assertEqual(c.state, "unverified")
         with self.assertRaisesRegex(shufflefair.Error, "write_eof"), self.client.coflow() as c:
             asyncio.run(fetch(c, False, "reset"))
 
@@ -564,7 +564,8 @@ class Rules(unittest.TestCase):
         self.serve(answer)
         for way in by_socket, by_descriptor, by_asyncio(lambda r: r.read()), by_asyncio(lambda r: r.readline()):
             with self.subTest(way.__name__):
-                self.assertEqual(run(bool, to_the_end=False), "complete")
+                self.assertEqual(run(bool, to_the_end=False), "unverified")
+                self.assertEqual(run(shufflefair.Coflow.confirm_received, to_the_end=False), "complete")
                 with self.assertRaisesRegex(shufflefair.Error, "unverified: .*confirm_received"):
                     run(bool, to_the_end=True)
                 self.assertEqual(run(shufflefair.Coflow.accept_broken, to_the_end=True), "unverified")
@@ -588,7 +589,7 @@ class Rules(unittest.TestCase):
             with self.client.coflow(timeout=30) as c, c.connect("h1", PORT) as s:
                 self.assertEqual(subprocess.check_output("cat", stdin=s), b"half")
 
-    def test_the_standard_librarys_http_needs_no_word(self):
+    def test_the_standard_librarys_http_fails_no_block(self):
         """It closes its socket before it reads the body, if the server means to close."""
         answers = queue.Queue()
 
@@ -606,7 +607,7 @@ class Rules(unittest.TestCase):
         self.serve(answer)
         for version in b"1.0", b"1.1":
             answers.put(b"HTTP/%s 200 OK\r\nContent-Length: 4\r\n\r\nhalf" % version)
-            self.assertEqual(fetch(), "complete")
+            self.assertEqual(fetch(), "unverified")
         answers.put(b"HTTP/1.0 200 OK\r\n\r\nhalf")  # Only the server's end marks this one's.
         with self.assertRaisesRegex(shufflefair.Error, "confirm_received"):
             fetch()
@@ -624,7 +625,7 @@ class Rules(unittest.TestCase):
                 body.read(3)
                 body.close()
             self.assertEqual(outcomes.get(timeout=30), "a clean end after 0 bytes")
-        self.assertEqual(c.state, "complete")
+        self.assertEqual(c.state, "unverified")
 
 
 if __name__ == "__main__":

@@ -120,14 +120,14 @@ func outliveServer(t *testing.T, argv ...string) block {
 
 // RC1
 func TestABlockOutlivesItsServersSocket(t *testing.T) {
-	outliveServer(t, "python3", "-B", "-c", outlivesServer).expectEnding("complete")
+	outliveServer(t, "python3", "-B", "-c", outlivesServer).expectEnding("unverified")
 }
 
 // QD2
 func TestAGoBlockUploadsAfterAnEarlierServersSocketHasGone(t *testing.T) {
 	k := outliveServer(t, must(os.Executable()), "outlive")
 	k.check(k.accept(true).Close())
-	k.expectEnding("complete")
+	k.expectEnding("unverified")
 }
 
 // QD1

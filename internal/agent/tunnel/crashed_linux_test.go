@@ -118,7 +118,7 @@ with listener.accept()[0] as s:
     s.recv(1)
 os._exit(143)
 `)
-		b.expectBlockCompletes(func(s *client.Scope) error {
+		b.expectBlockSucceeds(client.Unverified, func(s *client.Scope) error {
 			conn := must(s.Connect("h1", allowedPort))
 			must(io.ReadFull(conn, make([]byte, len("whole"))))
 			return conn.CloseWrite()
@@ -172,7 +172,7 @@ with shufflefair.Client().coflow() as c:
         s.recv(1)
 print(c.state)
 `)
-	if string(out) != "complete\n" {
+	if string(out) != "unverified\n" {
 		t.Errorf("the job gave %v: %s", err, out)
 	}
 }

@@ -189,7 +189,7 @@ func TestALibrarysConnectionEndsCleanlyOnlyIfItIsIdle(t *testing.T) {
 				}
 				return nil
 			})
-			if read := <-end; (err == nil) != c.idle || (cf.State == client.Complete) != c.idle || errors.Is(read, syscall.ECONNRESET) == c.idle {
+			if read := <-end; (err == nil) != c.idle || (cf.State == client.Unverified) != c.idle || cf.State == client.Complete || errors.Is(read, syscall.ECONNRESET) == c.idle {
 				t.Errorf("%s, with Close %v: the call gave %v and %v, and the server read to %v", name, closes, cf.State, err, read)
 			}
 		}

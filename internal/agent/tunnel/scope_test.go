@@ -31,9 +31,10 @@ const tooMuch = 100 << 20
 
 var errJob = errors.New("the disk has failed")
 
-func (b *testbed) expectBlockCompletes(job func(*client.Scope) error) {
+// expectBlockSucceeds wants no connection broken.
+func (b *testbed) expectBlockSucceeds(want client.State, job func(*client.Scope) error) {
 	b.Helper()
-	if cf, err := b.job.Coflow(b.ctx, "", job); err != nil || cf.State != client.Complete {
+	if cf, err := b.job.Coflow(b.ctx, "", job); err != nil || cf.State != want {
 		b.Errorf("the block gave %v, and its coflow is %v", err, cf.State)
 	}
 }

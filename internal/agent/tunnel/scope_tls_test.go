@@ -280,7 +280,7 @@ func TestAResetInReplyToTheClosingMessageCompletesNoGoBlock(t *testing.T) {
 func TestConfirmReceivedExcusesExchangesInTLSWhoseServersHangUp(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
-	b.expectBlockCompletes(func(s *client.Scope) error {
+	b.expectBlockSucceeds(client.Complete, func(s *client.Scope) error {
 		for range 100 {
 			near, far := b.upload(s, false)
 			must(far.Write([]byte{1}))

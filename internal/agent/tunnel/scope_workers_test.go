@@ -66,11 +66,7 @@ func (b tlsbed) callInTurn(w worker, wrap func(net.Conn) net.Conn) (calls int) {
 		}
 		return nil
 	}
-	if w.tls {
-		b.expectOnlyTheWordCompletes("in turn", job)
-	} else {
-		b.expectBlockCompletes(job)
-	}
+	b.expectOnlyTheWordCompletes("in turn", job)
 	return calls
 }
 
@@ -229,7 +225,7 @@ func TestASlowSerialServerThatAwaitsNoEndFailsNoBlock(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t)
 	target := b.listen(allowedPort)
-	b.expectBlockCompletes(func(s *client.Scope) error {
+	b.expectBlockSucceeds(client.Unverified, func(s *client.Scope) error {
 		near, far := b.uploadPart(s, target)
 		b.check(errors.Join(near.CloseWrite(), near.Close()))
 		time.AfterFunc(9*time.Second, func() {

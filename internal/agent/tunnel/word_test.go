@@ -8,7 +8,10 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -185,42 +188,101 @@ func TestOnlyTheJobsWordCompletesAGoBlockWhoseTLSMayHaveEndedUnseen(t *testing.T
 	}
 }
 
-// The server sends part of a download and TLS's closing message, and keeps TCP's end until the job has sent its own.
+// A byteWise writes and reads a byte at a time, so that no call shows which protocol it carries.
+type byteWise struct{ net.Conn }
+
+func (c byteWise) Read(p []byte) (int, error) { return c.Conn.Read(p[:min(1, len(p))]) }
+
+func (c byteWise) Write(p []byte) (n int, err error) {
+	for ; n < len(p) && err == nil; n++ {
+		_, err = c.Conn.Write(p[n : n+1])
+	}
+	return n, err
+}
+
+// A bareConn reads and writes through the descriptor, as a library in C does.
+type bareConn struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+func (c bareConn) call(f func(int, []byte) (int, error), p []byte, ready int16) (n int, err error) {
+	_ = c.raw.Control(func(fd uintptr) {
+		for n, err = f(int(fd), p); err == syscall.EAGAIN; n, err = f(int(fd), p) {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: ready}}, -1)
+		}
+	})
+	return max(n, 0), err
+}
+
+func (c bareConn) Read(p []byte) (int, error)  { return c.call(syscall.Read, p, unix.POLLIN) }
+func (c bareConn) Write(p []byte) (int, error) { return c.call(syscall.Write, p, unix.POLLOUT) }
+
+// cutDownloadsShort serves part of a download and TLS's closing message, and keeps TCP's end until the job has sent its own.
+func (b tlsbed) cutDownloadsShort() {
+	for {
+		below, err := b.target.Accept()
+		if err != nil {
+			return
+		}
+		far := tls.Server(below, b.server)
+		_, _ = far.Write(make([]byte, 1000))
+		_ = far.CloseWrite()
+		_, _ = io.Copy(io.Discard, below)
+		_ = below.Close()
+	}
+}
+
+func TestOnlyTheJobsWordCompletesAGoBlockThatCannotSeeItsHandshake(t *testing.T) {
+	t.Parallel()
+	b := newTLSbed(t)
+	go b.cutDownloadsShort()
+	for name, hide := range map[string]func(*client.Conn) net.Conn{
+		"a byte at a time":  func(c *client.Conn) net.Conn { return byteWise{c} },
+		"a bare descriptor": func(c *client.Conn) net.Conn { return bareConn{c, must(c.SyscallConn())} },
+	} {
+		b.expectOnlyTheWordCompletes(name, func(s *client.Scope) error {
+			raw := must(s.Connect("h1", allowedPort))
+			must(io.ReadAll(tls.Client(hide(raw), &tls.Config{InsecureSkipVerify: true})))
+			return raw.CloseWrite()
+		})
+	}
+}
+
+// The last way is that of pyOpenSSL.
 func TestOnlyTheJobsWordCompletesAPythonBlockThatDrivesTLSItself(t *testing.T) {
 	t.Parallel()
 	b := newTLSbed(t)
-	go func() {
-		for {
-			below, err := b.target.Accept()
-			if err != nil {
-				return
-			}
-			far := tls.Server(below, b.server)
-			_, _ = far.Write(make([]byte, 1000))
-			_ = far.CloseWrite()
-			endOf(below)
-		}
-	}()
+	go b.cutDownloadsShort()
 	out, err := b.runCued(`
-import ssl
+import os, ssl
 context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-for confirms in False, True:
-    with shufflefair.Client().coflow() as c, c.connect("h1", 8080) as s:
-        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        tls = context.wrap_bio(incoming, outgoing)
-        while True:
-            try:
-                if not tls.read(65536):
-                    break
-            except ssl.SSLWantReadError:
-                s.sendall(outgoing.read())
-                incoming.write(s.recv(65536))
-        if confirms:
-            c.confirm_received()
-    print(c.state, flush=True)
+def at_once(s, data):
+    s.sendall(data)
+    return s.recv(65536)
+def split(s, data):
+    s.sendall(data[:3])
+    return at_once(s, data[3:])
+def bare(s, data):
+    os.write(s.fileno(), data)
+    return os.read(s.fileno(), 65536)
+for exchange in at_once, split, bare:
+    for confirms in False, True:
+        with shufflefair.Client().coflow() as c, c.connect("h1", 8080) as s:
+            incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+            tls = context.wrap_bio(incoming, outgoing)
+            while True:
+                try:
+                    if not tls.read(65536):
+                        break
+                except ssl.SSLWantReadError:
+                    incoming.write(exchange(s, outgoing.read()))
+            if confirms:
+                c.confirm_received()
+        print(c.state, flush=True)
 `)
-	if err != nil || string(out) != "unverified\ncomplete\n" {
+	if err != nil || string(out) != strings.Repeat("unverified\ncomplete\n", 3) {
 		t.Errorf("without the job's word and with it, the blocks are %q (%v)", out, err)
 	}
 }
