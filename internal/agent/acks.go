@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -42,6 +43,8 @@ type acksWriter struct {
 	// The agent's lock guards these.
 	acks       *host.Acks
 	counts     *host.Counts
+	book       *usage.Book
+	useVersion uint64      // the book's, as of the last append
 	leasedAt   coflow.Time // when the last lease came
 	payload    waitingList // for an append
 	unsynced   waitingList // and then for a sync
@@ -56,8 +59,6 @@ type acksWriter struct {
 
 	// mu is held for an append, and guards the copy. Never take it under the agent's lock.
 	mu sync.Mutex
-
-	useVersion uint64 // of the last append; it belongs to appendUse
 
 	// These two are scratch for appendNews.
 	watermarks []counts.Saved
@@ -86,13 +87,18 @@ func (a *Agent) restoreAcks(inMemory string) {
 	for _, m := range saved.Marks {
 		_ = a.checkLife(coflow.Ticket{Life: m.Life})
 	}
+	for _, b := range saved.Use.Batches {
+		for _, u := range b.Unanswered {
+			_ = a.checkLife(coflow.Ticket{Life: u.Life})
+		}
+	}
 	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
-	a.core.Usage().Restore(saved.Use)
+	a.core.RestoreUsage(clock.Now(), usage.Kept{Saved: saved.Use})
 }
 
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {
-	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts}
+	f := &acksWriter{owner: owner, wake: make(chan struct{}, 1), loop: lp, acks: lp.core.Acks, counts: lp.core.Counts, book: lp.core.Book()}
 	f.payload = waitingList{patience: acks.Patience, timer: f.stoppedTimer(f.payload.giveUp)}
 	f.unsynced = waitingList{patience: acks.Patience, timer: f.stoppedTimer(f.unsynced.giveUp)}
 	f.successes.timer = f.stoppedTimer(f.turnToLog)
@@ -191,7 +197,11 @@ func (f *acksWriter) onceCountsAreSaved(tell func()) {
 	f.payload.add(func() {
 		f.unsynced.add(tell, f.marksSynced < f.marksAppended && f.file.SyncsQuickly())
 		f.askForSync()
-	}, f.appendTime < slowAppends && (f.writing || f.counts.HasUnsaved()))
+	}, f.appendTime < slowAppends && (f.writing || f.hasUnsaved()))
+}
+
+func (f *acksWriter) hasUnsaved() bool {
+	return f.counts.HasUnsaved() || f.book.HasPressing(f.useVersion)
 }
 
 // behindPayload calls tell once the messages that wait now have been sent.
@@ -206,7 +216,7 @@ func (f *acksWriter) behindPayload(tell func()) {
 func (f *acksWriter) stepped(now coflow.Time) coflow.Time {
 	isAwaited := len(f.payload.held) > 0 || f.hasNewAcks()
 	switch {
-	case !isAwaited && !f.counts.HasUnsaved():
+	case !isAwaited && !f.hasUnsaved():
 	case !isAwaited && now < f.wokenAt+countsPeriod:
 		return f.wokenAt + countsPeriod
 	default:
@@ -239,11 +249,15 @@ func (f *acksWriter) appendNews() {
 	f.loop.mu.Lock()
 	news := f.takeNewAcks()
 	f.watermarks = f.counts.AppendUnsaved(f.watermarks[:0])
+	var use usage.Saved
+	if f.book.HasPressing(f.useVersion) {
+		use = f.takeUse()
+	}
 	f.payload.beginAppend()
 	f.writing = true
 	f.loop.mu.Unlock()
 
-	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.watermarks})
+	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.watermarks, Use: use})
 	var took time.Duration
 	if len(f.records) > 0 {
 		took = min(f.append(f.records), 4*slowAppends) // One pause of the process says nothing of the disk.
@@ -252,7 +266,7 @@ func (f *acksWriter) appendNews() {
 	f.loop.lock()
 	f.writing = false
 	f.successes.appended = f.successes.taken
-	if len(f.watermarks) > 0 {
+	if len(f.watermarks) > 0 || use.Version != 0 {
 		f.marksAppended++
 	}
 	f.askForSync()
@@ -285,13 +299,18 @@ func (f *acksWriter) append(records []byte) time.Duration {
 func (f *acksWriter) appendUse() {
 	var news acks.Contents
 	f.loop.mu.Lock()
-	if book := f.loop.core.Usage(); book.Version() != f.useVersion {
-		news.Use, f.useVersion = book.Save(), book.Version()
+	if f.loop.core.Usage().Version() != f.useVersion {
+		news.Use = f.takeUse()
 	}
 	f.loop.mu.Unlock()
 	if records := f.owner.Encode(nil, news); len(records) > 0 {
 		f.append(records)
 	}
+}
+
+func (f *acksWriter) takeUse() usage.Saved {
+	f.useVersion = f.book.Version()
+	return f.book.Save()
 }
 
 // tidy writes the file anew whenever that is due, until the agent stops.
@@ -315,6 +334,7 @@ func (f *acksWriter) close() {
 	f.unsynced.tellAll()
 	f.successes.held = nil
 	f.successes.timer.Stop()
+	f.loop.core.Coflows.Stop()
 	f.loop.mu.Unlock()
 	f.appendUse()
 	f.mu.Lock()

@@ -34,6 +34,7 @@ type usageMeter struct {
 	taken   map[coflow.Host]registry.UsedBatch                 // each host's last
 	saved   atomic.Pointer[map[coflow.Host]registry.UsedBatch] // the same, as the log has them
 	tellers []coflow.Host                                      // those whose batches have been taken since takeTellers
+	awaited atomic.Bool                                        // One of those was empty. A count may wait for it.
 }
 
 // begin comes before the term's first report.
@@ -51,7 +52,7 @@ func (m *usageMeter) confirm(l *wire.Lease) {
 // record leaves out the bytes of tenants that a restore has undone.
 func (m *usageMeter) record(reports []*wire.Report, forks coflow.Forks) {
 	for _, r := range reports {
-		if len(r.Used) > 0 {
+		if len(r.Used) > 0 || r.UsedNumber != 0 {
 			m.add(r.Used, forks, registry.UsedBatch{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber})
 		}
 	}
@@ -66,6 +67,9 @@ func (m *usageMeter) add(all []wire.Used, forks coflow.Forks, batch registry.Use
 		}
 		m.taken[batch.Host] = batch
 		m.tellers = append(m.tellers, batch.Host)
+		if len(all) == 0 {
+			m.awaited.Store(true)
+		}
 	}
 	if m.unsaved == nil {
 		m.unsaved = map[registry.Used]coflow.Bytes{}
@@ -113,12 +117,12 @@ func (t *term) saveUsage() {
 		return h.Draining
 	}
 	for last := time.Now(); clock.Pause(t.ctx, drainingUsagePeriod); {
-		if !slices.ContainsFunc(t.usage.takeTellers(), drains) && time.Since(last) < usagePeriod {
+		if awaited := t.usage.awaited.Swap(false); !slices.ContainsFunc(t.usage.takeTellers(), drains) && !awaited && time.Since(last) < usagePeriod {
 			continue
 		}
 		last = time.Now()
 		switch news := t.usage.take(); {
-		case len(news.Use) == 0:
+		case len(news.Use)+len(news.Batches) == 0:
 		case len(news.Batches) == 0:
 			if _, err := t.propose(t.ctx, news.Use); err != nil && t.ctx.Err() == nil {
 				t.log.Warn("cannot save the usage of unregistered traffic", "error", err)

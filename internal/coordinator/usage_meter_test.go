@@ -48,7 +48,7 @@ func useThroughFaults(t *testing.T, seed uint64, diskAge func(*rand.Rand) int) (
 	}
 	report := func() { leader.record([]*wire.Report{new(take())}, nil) }
 	save := func() {
-		if news := leader.take(); len(news.Use) > 0 {
+		if news := leader.take(); len(news.Use)+len(news.Batches) > 0 {
 			for range 1 + dice.IntN(2) {
 				if _, err := log.Apply(0, news); err != nil {
 					t.Fatal(err)

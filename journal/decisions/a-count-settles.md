@@ -81,7 +81,7 @@ While a dead host is not removed, each failover leaves that moment's coflows uns
 
 ## What is left
 
-- Only an agent's memory says which of its bytes it must bill. If it restarts before a leader has answered, they reach no bill (LT1, with a marked test). The next agent finds the retry on its disk, and flags the count. It cannot bill: a disk that is a moment old does not show whether a leader has answered since, and the settled count no longer shows whether it has that attempt. A mend would save the answer before the next report, and tell an old disk from a current one. That takes a late retry, or a coflow that can no longer reopen. The random test excuses just those bytes.
+- Only an agent's memory said which of its bytes it must bill (LT1). [It now saves them](a-bill-outlives-its-agent.md).
 - A record names at most 32 hosts. If more were away, their bytes reach `usage` and not the count, which is flagged.
 - A late retry's bytes are billed, and are not added to a settled count, which may have been shown as exact.
 - A continuation that is registered before the rise inherits what was counted by then, since its ticket is signed at once.

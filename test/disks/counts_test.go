@@ -408,6 +408,21 @@ func (s *site) awaitQuota(task *client.Client) {
 // RG1
 func TestARetryAfterTheCompletionIsCounted(t *testing.T) {
 	t.Parallel()
+	retryAfterTheCompletion(t, func(_ *site, retry func()) { retry() })
+}
+
+func TestALateRetryIsCountedThoughItsAgentIsKilledBeforeItHearsALeader(t *testing.T) {
+	t.Parallel()
+	retryAfterTheCompletion(t, func(s *site, retry func()) {
+		s.kill("c0")
+		retry()
+		s.kill("h1")
+		s.start("c0", "h1")
+		s.awaitReady("c0", "h1")
+	})
+}
+
+func retryAfterTheCompletion(t *testing.T, run func(s *site, retry func())) {
 	s := newSite(t, 1, 2)
 	s.start("c0", "h0", "h1")
 	s.awaitReady("c0", "h0", "h1")
@@ -425,7 +440,7 @@ func TestARetryAfterTheCompletionIsCounted(t *testing.T) {
 		s.must(<-s.carryWithin(task, cf, 0))
 		s.must(c.SealAndWaitDelivered(ctx, cf.ID, client.FirstFlows(1)))
 	}
-	s.deliverAttempt(task, cf, client.Flow{Attempt: 1})(1000)
+	run(s, func() { s.deliverAttempt(task, cf, client.Flow{Attempt: 1})(1000) })
 	if !eventually(3*time.Second, func() bool { return !isExactlyZero() }) {
 		t.Error("1000 bytes were read, and a count of 0 passes for exact")
 	}

@@ -138,6 +138,9 @@ func encodeUse(use usage.Saved) *storev1.UnsavedUse {
 		for _, u := range b.Used {
 			batch.Rows = append(batch.Rows, &storev1.UnsavedUse_Row{Tenant: uint32(u.Tenant), Application: []byte(u.Application), Bytes: int64(u.Bytes), Branch: uint64(u.Branch)})
 		}
+		for _, u := range b.Unanswered {
+			batch.Unanswered = append(batch.Unanswered, &storev1.UnsavedUse_Unanswered{Life: uint64(u.Life), Coflow: uint64(u.Coflow), Tenant: uint32(u.Tenant), Bytes: int64(u.Bytes)})
+		}
 		out.Batches = append(out.Batches, batch)
 	}
 	return out
@@ -149,6 +152,9 @@ func decodeUse(in *storev1.UnsavedUse) usage.Saved {
 		batch := usage.Batch{Agent: b.Agent, Number: b.Number}
 		for _, u := range b.Rows {
 			batch.Used = append(batch.Used, wire.Used{Tenant: coflow.Tenant(u.Tenant), Application: string(u.Application), Bytes: coflow.Bytes(u.Bytes), Branch: coflow.Branch(u.Branch)})
+		}
+		for _, u := range b.Unanswered {
+			batch.Unanswered = append(batch.Unanswered, usage.Unanswered{Life: coflow.Life(u.Life), Coflow: coflow.ID(u.Coflow), Tenant: coflow.Tenant(u.Tenant), Bytes: coflow.Bytes(u.Bytes)})
 		}
 		use.Batches = append(use.Batches, batch)
 	}

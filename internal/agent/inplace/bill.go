@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // The bytes that no program has claimed count in their tenant's usage. The host that opened a connection bills both of its
@@ -154,6 +155,6 @@ func (s *Service) restoreBook() {
 	s.billing.isOpen = true
 	var kept keptBook
 	if json.Unmarshal(s.kernel.Book(), &kept) == nil && kept.Cluster == s.node.Name && kept.Host == s.node.Self.Number {
-		s.locked.Core().Book().RestoreKept(kept.Kept)
+		s.locked.Core().RestoreUsage(clock.Now(), kept.Kept)
 	}
 }

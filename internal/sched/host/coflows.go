@@ -27,6 +27,7 @@ type Coflows struct {
 	nextReview coflow.Time           // or Never while there is nothing to review
 
 	finalCounts []*finalCount // See finalcounts.go.
+	answered    coflow.Time   // A leader has said if a coflow that came here before this time has ended.
 
 	// This is what remains of forgotten coflows.
 	closed        outcome.Coflows
@@ -188,7 +189,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 			return false
 		}
 		empty := closeEnded(now, c)
-		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger || c.askIfUnbilled() {
+		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger || c.askIfUnbilled() || c.late.awaitsBatch != 0 {
 			return false
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)
@@ -226,25 +227,6 @@ func (cs *Coflows) outcomes(yield func(coflow.Tenant, *outcome.Cache) bool) {
 	}
 }
 
-// The bytes that no leader counts are billed to their tenant under these names.
-const (
-	standingApplication = "(standing)"
-	lateApplication     = "(after its coflow)"
-)
-
-// noteUsage bills what a coflow has received since the last review, unless a leader counts that.
-func (cs *Coflows) noteUsage(c *hostCoflow) {
-	if c.late.unbilled == 0 || !c.late.uncounted && !c.id.Standing() {
-		return
-	}
-	application := lateApplication
-	if c.id.Standing() {
-		application = standingApplication
-	}
-	cs.usage.AddUsed(c.ticket.Tenant, application, c.late.unbilled)
-	c.late.unbilled, c.late.billed = 0, true
-}
-
 // forgetStanding forgets a standing coflow that has been out of use for a while, since no leader will ever end it.
 func (cs *Coflows) forgetStanding(now coflow.Time, c *hostCoflow) (forgotten bool) {
 	in := &c.ports[coflow.Ingress]
@@ -261,6 +243,9 @@ func (cs *Coflows) forgetStanding(now coflow.Time, c *hostCoflow) (forgotten boo
 
 // forgetAll follows the end of a life.
 func (cs *Coflows) forgetAll() {
+	for _, id := range cs.usage.Unanswered() {
+		cs.usage.Counted(id)
+	}
 	cs.all = nil
 	clear(cs.byID)
 	cs.oldDeliveries = outcome.Deliveries{}

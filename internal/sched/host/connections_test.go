@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 )
 
 func TestAnOrderKeepsToTheBoundOnCoflows(t *testing.T) {
@@ -41,7 +42,7 @@ var tunnelKey = coflow.FlowKey{Coflow: ticket.Coflow, Flow: coflow.FirstTunnelFl
 func (a *testHost) billedLate() (n coflow.Bytes) {
 	for _, r := range a.reports {
 		for _, used := range r.Used {
-			if used.Application == lateApplication && used.Tenant == ticket.Tenant {
+			if used.Application == usage.LateApplication && used.Tenant == ticket.Tenant {
 				n += used.Bytes
 			}
 		}

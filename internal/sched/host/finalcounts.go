@@ -31,8 +31,10 @@ type lateBytes struct {
 	asks      bool        // It needs the leader's word on the unbilled bytes, which a row brings.
 	uncounted bool        // The leader has said that it counts the coflow no more.
 	billed    bool        // Some have been billed since.
-	retried   bool        // An earlier agent has received some of a retry, and may not have lived to bill that.
+	retried   bool        // A late flow has moved here since the leader last said that it counts, perhaps under an earlier agent.
 	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
+
+	awaitsBatch uint64 // Its count must not settle until the log has this batch of bills, unless it is 0. See package usage.
 
 	// It has received these since it was last known to be counted, or was last billed.
 	unbilled      coflow.Bytes
@@ -48,7 +50,8 @@ func (l *lateBytes) receive(now coflow.Time, n coflow.Bytes) {
 
 // outlivesItsEnd reports whether an ended coflow's count may rise by more than the leader has been told.
 func (c *hostCoflow) outlivesItsEnd() bool {
-	return c.late.asks || c.state.Ended() && c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || c.late.rose)
+	l := &c.late
+	return l.asks || c.state.Ended() && (l.awaitsBatch != 0 || c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || l.rose))
 }
 
 // askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
@@ -92,6 +95,11 @@ func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	if counted || word == wire.CutShort && (rp.full || l.unbilledSince <= rp.fullAt) { // Too little is the better error.
 		l.unbilled = 0
 	}
+	if counted || word == wire.CutShort && l.unbilled == 0 {
+		rp.coflows.noteCounted(c)
+	} else {
+		rp.usage.AnswerInherited(c.id, word == wire.Billed)
+	}
 }
 
 func (rp *reporter) tellLack(c *hostCoflow) {
@@ -103,8 +111,11 @@ func (rp *reporter) tellLack(c *hostCoflow) {
 // findOutliving comes before a report's watermarks are taken. It has the rest of each such coflow's counts go into the report.
 func (rp *reporter) findOutliving() {
 	for _, c := range rp.coflows.all {
-		if c.late.uncounted && c.late.billed {
+		if c.late.uncounted && (c.late.billed || c.late.retried) {
 			rp.tellLack(c)
+		}
+		if c.late.awaitsBatch != 0 && rp.usage.HasLogged(c.late.awaitsBatch) {
+			c.late.awaitsBatch = 0
 		}
 		if c.outlivesItsEnd() {
 			rp.retell(c)
@@ -171,6 +182,9 @@ func (rp *reporter) dropFinalCounts(savedUpTo coflow.Time) {
 			return false
 		}
 		rp.drop(c)
+		if f.lacking {
+			rp.usage.ForgetBilled(c.id)
+		}
 		c.late.final = nil
 		return true
 	})

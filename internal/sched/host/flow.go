@@ -33,6 +33,7 @@ type flow struct {
 	side   coflow.Side
 	index  int  // in flows.all
 	ended  bool // the shell has had its last call about the flow
+	isLate bool // it is a retry, or began after its coflow's end; see bills.go
 
 	offset coflow.Bytes // of the next byte to send or receive
 	ready  coflow.Bytes // the sender has the bytes below this offset

@@ -28,6 +28,9 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 	h.reporter.hear(now, l, previous)
 	h.net.paths.Uplink.Hear(l)
 	h.applyNews(now, l)
+	if h.reporter.isAnsweredBy(l) {
+		h.Coflows.noteAnswered(l.Answers)
+	}
 	h.Sender.settleDoubts(now, l, h.reporter.isAnsweredBy(l))
 	live := h.terms.Apply(now, l)
 	if live {

@@ -12,23 +12,25 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A billing joins real hosts, planners and a registry, with a log that may stall and a network that may cut hosts off.
 type billing struct {
 	*testNet
-	registry *registry.Registry
-	leader   *plan.Planner
-	term     uint64
-	proposed []proposal
-	stalled  bool
-	deaf     map[coflow.Host]bool // It gets no leases.
-	muted    map[coflow.Host]bool // Its reports are lost.
-	tickets  []coflow.Ticket
-	writers  []*writer
-	logged   int // watermarks in all checkpoints
+	registry   *registry.Registry
+	leader     *plan.Planner
+	term       uint64
+	proposed   []proposal
+	stalled    bool
+	losesBills bool                 // The leader will not live to save them.
+	deaf       map[coflow.Host]bool // It gets no leases.
+	muted      map[coflow.Host]bool // Its reports are lost.
+	tickets    []coflow.Ticket
+	writers    []*writer
+	logged     int // watermarks in all checkpoints
 }
 
 type proposal struct {
@@ -118,7 +120,7 @@ func (b *billing) pass(span time.Duration) {
 func (b *billing) hear(reports []*wire.Report) {
 	b.leader.Hear(b.now, reports...)
 	for _, r := range reports {
-		if len(r.Used) > 0 {
+		if r.UsedNumber != 0 && !b.losesBills {
 			bill := registry.BatchedUse{Batches: []registry.UsedBatch{{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber}}}
 			for _, u := range r.Used {
 				bill.Use = append(bill.Use, registry.Used{Tenant: u.Tenant, Application: u.Application, Bytes: u.Bytes})
@@ -196,10 +198,20 @@ func (b *billing) write(w *writer, n coflow.Bytes, last bool) {
 	}
 }
 
-// restart keeps what an agent saves of its counts and bills.
-func (b *billing) restart(a *testHost) {
-	marks, bills := a.Counts.All(), a.Usage().Save()
+// A disk has what an agent saves of its counts and bills.
+type disk struct {
+	marks []counts.Saved
+	acks  []SavedAcks
+	bills usage.Saved
+}
+
+func diskOf(a *testHost) disk {
 	acks, _ := a.Acks.Save()
+	return disk{a.Counts.All(), acks, a.Usage().Save()}
+}
+
+// restart kills an agent, and starts the next one with a disk.
+func (b *billing) restart(a *testHost, d disk) {
 	for _, peer := range b.hosts {
 		b.breakLink(a.id, peer.id)
 		b.breakLink(peer.id, a.id)
@@ -208,9 +220,9 @@ func (b *billing) restart(a *testHost) {
 	a.reports, a.asked = nil, nil
 	a.start()
 	a.expireLease() // No leader has given that one.
-	a.Counts.Restore(b.now, marks)
-	a.RestoreAcks(b.now, acks)
-	a.Usage().Restore(bills)
+	a.Counts.Restore(b.now, d.marks)
+	a.RestoreAcks(b.now, d.acks)
+	a.RestoreUsage(b.now, usage.Kept{Saved: d.bills})
 }
 
 func (b *billing) usage() (total coflow.Bytes) {
@@ -364,44 +376,106 @@ func TestADeadBystanderPutsNoSmallCoflowsWatermarksIntoTheLog(t *testing.T) {
 	}
 }
 
-// restartAfterALateRetry restarts the receiver before it has heard any leader.
-func restartAfterALateRetry(t *testing.T) (*billing, coflow.ID) {
-	b := newBilling(t, 2, time.Hour)
-	id := b.retryWhileCutOff(time.Second)
-	b.restart(b.hosts[1])
-	b.cut(false, 0, 1)
-	b.pass(4 * time.Second)
-	return b, id
-}
-
-// LT1. Only the agent's memory says which of its bytes no count has.
 func TestALateRetryIsBilledAlthoughItsReceiverRestartsBeforeItHearsALeader(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LT1", Symptom: "the ledger has 1000;"}) {
-		return
-	}
-	b, id := restartAfterALateRetry(t)
-	b.wantCount(id, 1000, 1200)
-}
-
-func TestACountThatLacksARetryWhoseReceiverHasRestartedIsNotExact(t *testing.T) {
-	b, id := restartAfterALateRetry(t)
-	if c, err := b.registry.Get(admin, id); err != nil || !c.LowerBound {
-		t.Errorf("a count of %d passes for exact (%v), and 1200 bytes were delivered", c.Service, err)
-	}
-}
-
-// billable returns those of a host's bytes that no count may ever take: a late retry's, or any if records soon go.
-func (b *billing) billable(id coflow.ID, to coflow.Host) (n coflow.Bytes) {
-	for _, w := range b.writers {
-		if w.in != nil && w.to == to && w.in.Key.Coflow == id && (w.in.Key.Attempt > 0 || b.registry.Setup().Enforced().RetainFor < time.Hour) {
-			n += w.in.offset
+	for _, away := range []time.Duration{20 * ms, time.Second, 3 * linger} {
+		for restarts := 1; restarts <= 2; restarts++ {
+			b := newBilling(t, 2, time.Hour)
+			id := b.retryWhileCutOff(away)
+			for range restarts {
+				b.restart(b.hosts[1], diskOf(b.hosts[1]))
+				b.pass(100 * ms)
+			}
+			b.cut(false, 0, 1)
+			b.pass(4 * time.Second)
+			b.wantCount(id, 1000, 1200)
 		}
 	}
-	return n
 }
 
-// stir takes one random step. It returns the bytes that a restart may have kept out of a bill, which is LT1.
-func (b *billing) stir(dice *rand.Rand, restarts bool) (forgotten coflow.Bytes) {
+func TestTheSenderFlagsACountThatLacksARetryWhoseReceiverHasLostItsDisk(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	id := b.retryWhileCutOff(time.Second)
+	b.restart(b.hosts[1], disk{})
+	b.cut(false, 0, 1)
+	b.pass(4 * time.Second)
+	b.wantCount(id, 1000, 1000)
+}
+
+// The host has no memory of the coflow, and its lease still runs.
+func TestAnAgentThatStopsLeavesItsUnansweredBytesToTheNext(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	ticket := b.register()
+	b.complete(ticket.Coflow)
+	b.pass(3 * time.Second)
+	b.cut(true, 0, 1)
+	b.write(b.open(ticket, 0, 0, 1), 200, true)
+	b.pass(300 * ms)
+	b.hosts[1].Coflows.Stop()
+	b.restart(b.hosts[1], diskOf(b.hosts[1]))
+	b.cut(false, 0, 1)
+	b.pass(4 * time.Second)
+	b.wantCount(ticket.Coflow, 0, 200)
+}
+
+// The disk is from before the leader's answer. An agent with that disk, or with none, has acted on the answer for some time since.
+func TestAnOldDiskBillsNothingTwice(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		for _, between := range []string{"none", "the same disk", "an empty disk"} {
+			for lived := time.Duration(0); lived < 3*time.Second; lived += lived/2 + 30*ms {
+				b := newBilling(t, 2, time.Hour)
+				ticket := b.register()
+				b.write(b.open(ticket, 0, 0, 0), 1000, true)
+				b.pass(time.Second)
+				b.complete(ticket.Coflow)
+				if settled {
+					b.pass(3 * time.Second)
+				}
+				b.cut(true, 1)
+				b.write(b.open(ticket, 1, 0, 1), 200, true)
+				b.pass(2 * time.Second)
+				old, least := diskOf(b.hosts[1]), coflow.Bytes(1200)
+				switch between {
+				case "the same disk":
+					b.restart(b.hosts[1], old)
+				case "an empty disk":
+					b.restart(b.hosts[1], disk{})
+					least = 1000
+				}
+				b.cut(false, 1)
+				b.pass(lived)
+				b.restart(b.hosts[1], old)
+				b.pass(4 * time.Second)
+				if got := b.usage(); got < least || got > 1200 {
+					t.Errorf("settled: %v, with %s for %v: the ledger has %d of 1200 bytes", settled, between, lived, got)
+				}
+			}
+		}
+	}
+}
+
+func TestACountThatTakesSavedBytesSettlesOnlyOnceTheLogShowsThatDiskToBeOld(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	ticket := b.register()
+	b.cut(true, 1)
+	b.write(b.open(ticket, 1, 0, 1), 200, true)
+	b.complete(ticket.Coflow)
+	b.pass(2 * time.Second)
+	old := diskOf(b.hosts[1])
+	b.losesBills = true
+	b.cut(false, 1)
+	b.pass(3 * time.Second)
+	b.losesBills = false
+	b.failOver()
+	b.restart(b.hosts[1], old)
+	b.pass(4 * time.Second)
+	b.wantCount(ticket.Coflow, 200, 200)
+	if !b.registry.IsSettled(ticket.Coflow) {
+		t.Error("the count has not settled")
+	}
+}
+
+// stir takes one random step.
+func (b *billing) stir(dice *rand.Rand, restarts bool) {
 	host := func() coflow.Host { return coflow.Host(dice.IntN(len(b.hosts))) }
 	size := func() coflow.Bytes { return coflow.Bytes(1 + dice.IntN(3000)) }
 	ticket := b.tickets[max(len(b.tickets)-1-dice.IntN(3), 0)]
@@ -441,12 +515,8 @@ func (b *billing) stir(dice *rand.Rand, restarts bool) (forgotten coflow.Bytes) 
 		if slices.ContainsFunc(a.Coflows.all, func(c *hostCoflow) bool { return c.open() > 0 }) {
 			break
 		}
-		for _, c := range a.Coflows.all {
-			forgotten += min(c.late.unbilled, b.billable(c.id, a.id))
-		}
-		b.restart(a)
+		b.restart(a, diskOf(a))
 	}
-	return forgotten
 }
 
 func TestTheLedgerHasEachDeliveredByteOnceWhateverFails(t *testing.T) {
@@ -460,9 +530,9 @@ func TestTheLedgerHasEachDeliveredByteOnceWhateverFails(t *testing.T) {
 			dice := rand.New(rand.NewPCG(seed, 0))
 			b := newBilling(t, 4, []time.Duration{time.Hour, time.Hour, 8 * time.Second}[seed%3])
 			b.register()
-			var forgotten, delivered, sent coflow.Bytes
+			var delivered, sent coflow.Bytes
 			for range 60 {
-				forgotten += b.stir(dice, seed%2 == 0)
+				b.stir(dice, seed%2 == 0)
 				b.pass([]time.Duration{10 * ms, 10 * ms, 50 * ms, 300 * ms, time.Second, 4 * time.Second}[dice.IntN(6)])
 			}
 			b.cut(false, 0, 1, 2, 3)
@@ -477,8 +547,8 @@ func TestTheLedgerHasEachDeliveredByteOnceWhateverFails(t *testing.T) {
 					delivered += w.in.offset
 				}
 			}
-			if got := b.usage(); got < delivered-forgotten || got > sent {
-				t.Errorf("the ledger has %d bytes; %d were sent and %d delivered, of which restarts forgot %d", got, sent, delivered, forgotten)
+			if got := b.usage(); got < delivered || got > sent {
+				t.Errorf("the ledger has %d bytes; %d were sent and %d delivered", got, sent, delivered)
 			}
 		})
 	}

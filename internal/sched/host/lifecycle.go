@@ -23,6 +23,7 @@ type lifecycle struct {
 
 // added follows the making of a flow, which closed ends.
 func (l *lifecycle) added(f *flow) {
+	f.isLate = f.Key.Attempt > 0 || f.coflow.state.Ended()
 	l.counts.inherit(f)
 	l.coflows.flows++
 }

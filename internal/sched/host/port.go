@@ -136,9 +136,7 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	pc.Largest = max(pc.Largest, f.offset)
 	p.moved += n
-	if f.side == coflow.Ingress && !f.Key.Coflow.Inferred() { // See Host.Bill.
-		f.coflow.late.receive(now, n)
-	}
+	p.counts.coflows.noteLate(now, f, n)
 	if f.crossesUplink() {
 		p.crossed += n
 		pc.Crossed += n

@@ -61,11 +61,11 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 			r.Busy++
 		}
 	}
+	if (rp.sharesAreDue(now) || rp.usage.IsOwed()) && !rp.terms.AtFloor() { // At the floor no leader may hear this report.
+		rp.usage.TakeUsed(r)
+	}
 	if rp.sharesAreDue(now) {
 		r.Shares = rp.usage.TakeShares()
-		if !rp.terms.AtFloor() { // Otherwise no leader may hear this report.
-			rp.usage.TakeUsed(r)
-		}
 		rp.sharedAt = now
 	}
 	r.Acks = rp.acks.logs.Take(now, &rp.quota)

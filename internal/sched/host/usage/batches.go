@@ -3,6 +3,7 @@ package usage
 import (
 	"slices"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -16,6 +17,7 @@ const maxBatches = 64
 type Batch struct {
 	Agent, Number uint64
 	Used          []wire.Used
+	Unanswered    []Unanswered // It is not sent while it has any.
 }
 
 // Saved is what the next agent must have. Of two, only the one with the higher version counts.
@@ -34,6 +36,11 @@ type batches struct {
 	wasAtRest      bool // By its last report, the host was draining and had no flow.
 	hasLease       bool
 	isConfirmed    bool // The leader says which batches the log has.
+
+	// See unanswered.go.
+	unanswered map[coflow.ID]Unanswered // They belong to the next batch.
+	owed       bool                     // That must be sent even if it is empty.
+	pressing   uint64                   // the version in which they last rose, or passed on to a later batch
 }
 
 // TakeUsed fills in a report that follows some lease.
@@ -45,11 +52,14 @@ func (b *Book) TakeUsed(r *wire.Report) {
 		r.Used, b.used, b.unlogged = b.used, nil, nil
 		return
 	}
-	if len(b.unlogged) == 0 && b.used != nil {
+	if len(b.unlogged) == 0 && (b.used != nil || b.owed) {
 		b.number++
-		b.unlogged, b.used = []Batch{{b.self, b.number, b.used}}, nil
+		b.unlogged, b.used, b.owed = []Batch{{Agent: b.self, Number: b.number, Used: b.used}}, nil, false
+		if len(b.unanswered) > 0 {
+			b.saveSoon()
+		}
 	}
-	if len(b.unlogged) > 0 {
+	if len(b.unlogged) > 0 && len(b.unlogged[0].Unanswered) == 0 {
 		first := b.unlogged[0]
 		r.Used, r.UsedBy, r.UsedNumber = slices.Clone(first.Used), first.Agent, first.Number
 	}
@@ -110,15 +120,19 @@ func (b *Book) Version() uint64 { return b.version }
 func (b *Book) Save() Saved {
 	saved := Saved{b.version, b.after, slices.Clone(b.unlogged)}
 	logTakesNames := b.isConfirmed || b.after != 0 || len(b.unlogged) > 0 // Otherwise they may be sent with none.
-	if b.used != nil && logTakesNames && len(saved.Batches) < maxBatches {
-		saved.Batches = append(saved.Batches, Batch{b.self, b.number + 1, slices.Clone(b.used)})
+	next := Batch{Agent: b.self, Number: b.number + 1, Unanswered: b.sortedUnanswered()}
+	if logTakesNames {
+		next.Used = slices.Clone(b.used)
+	}
+	if len(next.Used)+len(next.Unanswered) > 0 && len(saved.Batches) < maxBatches {
+		saved.Batches = append(saved.Batches, next)
 	}
 	return saved
 }
 
 // Restore takes over what an earlier agent has saved.
 func (b *Book) Restore(saved Saved) {
-	b.version, b.after, b.unlogged, b.mayBeStale = saved.Version, saved.After, saved.Batches, true
+	b.version, b.after, b.unlogged, b.mayBeStale = saved.Version, saved.After, slices.Clone(saved.Batches), true
 }
 
 // Kept is Saved for a store that takes each version before the next report. It can have the bytes that Save has no name for.
@@ -130,13 +144,14 @@ type Kept struct {
 // Keep leaves out only what is about to be sent with no name.
 func (b *Book) Keep() Kept {
 	kept := Kept{Saved: b.Save()}
-	if len(kept.Batches) == len(b.unlogged) && (b.isConfirmed || !b.hasLease) {
+	isNamed := len(kept.Batches) > len(b.unlogged) && len(kept.Batches[len(b.unlogged)].Used) > 0
+	if !isNamed && (b.isConfirmed || !b.hasLease) {
 		kept.Unnamed = slices.Clone(b.used)
 	}
 	return kept
 }
 
-// RestoreKept follows Restore, and does nothing if that had a later version.
+// RestoreKept does nothing if the book has a later version.
 func (b *Book) RestoreKept(kept Kept) {
 	if kept.Version >= b.version {
 		b.Restore(kept.Saved)

@@ -23,7 +23,9 @@ type Book struct {
 }
 
 // NewBook returns an empty one for an incarnation of the host's agent.
-func NewBook(incarnation uint64) Book { return Book{batches: batches{self: incarnation}} }
+func NewBook(incarnation uint64) Book {
+	return Book{batches: batches{self: incarnation, owed: true, unanswered: map[coflow.ID]Unanswered{}}}
+}
 
 // AddShare adds to what a tenant has received on this host, and has been entitled to.
 func (b *Book) AddShare(tenant coflow.Tenant, received, entitled coflow.Bytes) {

@@ -440,18 +440,88 @@ func (x *UnsavedUse_Row) GetBranch() uint64 {
 	return 0
 }
 
-type UnsavedUse_Batch struct {
+// Bytes of a coflow of which no leader has said whether its count has them.
+type UnsavedUse_Unanswered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agent         uint64                 `protobuf:"varint,1,opt,name=agent" json:"agent,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
-	Rows          []*UnsavedUse_Row      `protobuf:"bytes,3,rep,name=rows" json:"rows,omitempty"`
+	Life          uint64                 `protobuf:"varint,1,opt,name=life" json:"life,omitempty"`
+	Coflow        uint64                 `protobuf:"varint,2,opt,name=coflow" json:"coflow,omitempty"`
+	Tenant        uint32                 `protobuf:"varint,3,opt,name=tenant" json:"tenant,omitempty"`
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedUse_Unanswered) Reset() {
+	*x = UnsavedUse_Unanswered{}
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedUse_Unanswered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedUse_Unanswered) ProtoMessage() {}
+
+func (x *UnsavedUse_Unanswered) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedUse_Unanswered.ProtoReflect.Descriptor instead.
+func (*UnsavedUse_Unanswered) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *UnsavedUse_Unanswered) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Unanswered) GetCoflow() uint64 {
+	if x != nil {
+		return x.Coflow
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Unanswered) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Unanswered) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type UnsavedUse_Batch struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Agent         uint64                   `protobuf:"varint,1,opt,name=agent" json:"agent,omitempty"`
+	Number        uint64                   `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
+	Rows          []*UnsavedUse_Row        `protobuf:"bytes,3,rep,name=rows" json:"rows,omitempty"`
+	Unanswered    []*UnsavedUse_Unanswered `protobuf:"bytes,4,rep,name=unanswered" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnsavedUse_Batch) Reset() {
 	*x = UnsavedUse_Batch{}
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +533,7 @@ func (x *UnsavedUse_Batch) String() string {
 func (*UnsavedUse_Batch) ProtoMessage() {}
 
 func (x *UnsavedUse_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[5]
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +546,7 @@ func (x *UnsavedUse_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedUse_Batch.ProtoReflect.Descriptor instead.
 func (*UnsavedUse_Batch) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 1}
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *UnsavedUse_Batch) GetAgent() uint64 {
@@ -500,6 +570,13 @@ func (x *UnsavedUse_Batch) GetRows() []*UnsavedUse_Row {
 	return nil
 }
 
+func (x *UnsavedUse_Batch) GetUnanswered() []*UnsavedUse_Unanswered {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
 var File_shufflefair_store_v1_acks_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
@@ -509,7 +586,7 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"AcksRecord\x124\n" +
 	"\x04acks\x18\x01 \x03(\v2 .shufflefair.store.v1.CoflowAcksR\x04acks\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\fR\x05marks\x122\n" +
-	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\xde\x02\n" +
+	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\x94\x04\n" +
 	"\n" +
 	"UnsavedUse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
@@ -519,11 +596,20 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12 \n" +
 	"\vapplication\x18\x02 \x01(\fR\vapplication\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06branch\x18\x04 \x01(\x06R\x06branch\x1ao\n" +
+	"\x06branch\x18\x04 \x01(\x06R\x06branch\x1af\n" +
+	"\n" +
+	"Unanswered\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x16\n" +
+	"\x06coflow\x18\x02 \x01(\x04R\x06coflow\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\rR\x06tenant\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x1a\xbc\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x04R\x05agent\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x128\n" +
-	"\x04rows\x18\x03 \x03(\v2$.shufflefair.store.v1.UnsavedUse.RowR\x04rows\"\x8e\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2$.shufflefair.store.v1.UnsavedUse.RowR\x04rows\x12K\n" +
+	"\n" +
+	"unanswered\x18\x04 \x03(\v2+.shufflefair.store.v1.UnsavedUse.UnansweredR\n" +
+	"unanswered\"\x8e\x01\n" +
 	"\n" +
 	"CoflowAcks\x124\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
@@ -561,26 +647,28 @@ func file_shufflefair_store_v1_acks_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_acks_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_shufflefair_store_v1_acks_proto_goTypes = []any{
-	(*AcksRecord)(nil),       // 0: shufflefair.store.v1.AcksRecord
-	(*UnsavedUse)(nil),       // 1: shufflefair.store.v1.UnsavedUse
-	(*CoflowAcks)(nil),       // 2: shufflefair.store.v1.CoflowAcks
-	(*Ticket)(nil),           // 3: shufflefair.store.v1.Ticket
-	(*UnsavedUse_Row)(nil),   // 4: shufflefair.store.v1.UnsavedUse.Row
-	(*UnsavedUse_Batch)(nil), // 5: shufflefair.store.v1.UnsavedUse.Batch
+	(*AcksRecord)(nil),            // 0: shufflefair.store.v1.AcksRecord
+	(*UnsavedUse)(nil),            // 1: shufflefair.store.v1.UnsavedUse
+	(*CoflowAcks)(nil),            // 2: shufflefair.store.v1.CoflowAcks
+	(*Ticket)(nil),                // 3: shufflefair.store.v1.Ticket
+	(*UnsavedUse_Row)(nil),        // 4: shufflefair.store.v1.UnsavedUse.Row
+	(*UnsavedUse_Unanswered)(nil), // 5: shufflefair.store.v1.UnsavedUse.Unanswered
+	(*UnsavedUse_Batch)(nil),      // 6: shufflefair.store.v1.UnsavedUse.Batch
 }
 var file_shufflefair_store_v1_acks_proto_depIdxs = []int32{
 	2, // 0: shufflefair.store.v1.AcksRecord.acks:type_name -> shufflefair.store.v1.CoflowAcks
 	1, // 1: shufflefair.store.v1.AcksRecord.use:type_name -> shufflefair.store.v1.UnsavedUse
-	5, // 2: shufflefair.store.v1.UnsavedUse.batches:type_name -> shufflefair.store.v1.UnsavedUse.Batch
+	6, // 2: shufflefair.store.v1.UnsavedUse.batches:type_name -> shufflefair.store.v1.UnsavedUse.Batch
 	3, // 3: shufflefair.store.v1.CoflowAcks.ticket:type_name -> shufflefair.store.v1.Ticket
 	4, // 4: shufflefair.store.v1.UnsavedUse.Batch.rows:type_name -> shufflefair.store.v1.UnsavedUse.Row
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 5: shufflefair.store.v1.UnsavedUse.Batch.unanswered:type_name -> shufflefair.store.v1.UnsavedUse.Unanswered
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_acks_proto_init() }
@@ -594,7 +682,7 @@ func file_shufflefair_store_v1_acks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_acks_proto_rawDesc), len(file_shufflefair_store_v1_acks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

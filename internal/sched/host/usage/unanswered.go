@@ -1,0 +1,126 @@
+package usage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+)
+
+// Only a leader can say whether a coflow's count has some bytes or their receiver must bill them, and the receiver's agent may stop
+// before it has heard one. So it saves such bytes, and the next agent asks. But a disk may be old: an agent may have had the answer
+// since, and have acted on it.
+//
+// The invariant: saved bytes belong to a batch that has not been sent, and the log has that batch before an answer takes effect.
+//
+//   - Bytes that are to be billed go into that very batch, and the log takes each batch once.
+//   - If the count takes them, the batch is sent even if it is empty, and the host keeps the count from settling until the log has it.
+//   - Every agent sends a first batch, so that the log shows that a disk from before its time is old.
+//
+// An agent drops the saved batches that the log has or has passed, and their bytes with them. See journal/decisions/a-bill-outlives-its-agent.md.
+
+// maxUnanswered bounds the coflows whose bytes an agent saves, since each save has them all.
+const maxUnanswered = 256
+
+// LateApplication is billed for the bytes of a registered coflow that its count does not have.
+const LateApplication = "(after its coflow)"
+
+// Unanswered are bytes that a host has received of a coflow whose count may have settled without them. If there are none, they
+// have been billed, and the log may not know yet that the count lacks them.
+type Unanswered struct {
+	Life   coflow.Life
+	Coflow coflow.ID
+	Tenant coflow.Tenant
+	Bytes  coflow.Bytes
+}
+
+// NoteUnanswered has the next agent know of some bytes, in place of those that it was to know of their coflow.
+func (b *Book) NoteUnanswered(u Unanswered) {
+	was, known := b.unanswered[u.Coflow]
+	if was == u || !known && len(b.unanswered) >= maxUnanswered {
+		return
+	}
+	b.unanswered[u.Coflow] = u
+	b.saveSoon()
+}
+
+// HasUnanswered reports whether this agent has anything of a coflow for the next.
+func (b *Book) HasUnanswered(id coflow.ID) bool {
+	_, known := b.unanswered[id]
+	return known
+}
+
+// ForgetBilled says that the log knows what a coflow's count lacks.
+func (b *Book) ForgetBilled(id coflow.ID) {
+	if u, known := b.unanswered[id]; known && u.Bytes == 0 {
+		delete(b.unanswered, id)
+		b.version++
+	}
+}
+
+// Unanswered returns the coflows that have some, of this agent or of earlier ones.
+func (b *Book) Unanswered() (ids []coflow.ID) {
+	for id := range b.unanswered {
+		ids = append(ids, id)
+	}
+	for _, batch := range b.unlogged {
+		for _, u := range batch.Unanswered {
+			ids = append(ids, u.Coflow)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// AnswerInherited takes a leader's word on the bytes that earlier agents have left of a coflow, and reports whether there were any.
+func (b *Book) AnswerInherited(id coflow.ID, billed bool) (found bool) {
+	for i := range b.unlogged {
+		batch := &b.unlogged[i]
+		at := slices.IndexFunc(batch.Unanswered, func(u Unanswered) bool { return u.Coflow == id })
+		if at < 0 {
+			continue
+		}
+		if u := batch.Unanswered[at]; billed && u.Bytes > 0 {
+			row := wire.Used{Tenant: u.Tenant, Application: LateApplication, Branch: b.forks.OfTenant(u.Tenant), Bytes: u.Bytes}
+			batch.Used = append(slices.Clip(batch.Used), row)
+		}
+		batch.Unanswered = slices.Concat(batch.Unanswered[:at], batch.Unanswered[at+1:]) // A Saved may share the old list.
+		found = true
+		b.version++
+	}
+	return found
+}
+
+// Counted says that a coflow's count takes all its bytes so far. It must not settle until HasLogged holds for the result, unless that is 0.
+func (b *Book) Counted(id coflow.ID) (batch uint64) {
+	if !b.AnswerInherited(id, false) && !b.HasUnanswered(id) {
+		return 0
+	}
+	delete(b.unanswered, id)
+	b.owed = true
+	b.version++
+	return b.number + 1
+}
+
+// HasLogged reports whether the log has one of this agent's batches, and so all before it, or cannot hold any.
+func (b *Book) HasLogged(number uint64) bool {
+	isIt := func(one Batch) bool { return one.Agent == b.self && one.Number == number }
+	return !b.isConfirmed || number <= b.number && !slices.ContainsFunc(b.unlogged, isIt)
+}
+
+// IsOwed reports whether a batch should go with the next report.
+func (b *Book) IsOwed() bool { return b.owed && b.isConfirmed }
+
+func (b *Book) saveSoon() {
+	b.version++
+	b.pressing = b.version
+}
+
+// HasPressing reports whether unanswered bytes have changed since some version. They are saved as soon as watermarks are.
+func (b *Book) HasPressing(since uint64) bool { return b.pressing > since }
+
+func (b *Book) sortedUnanswered() []Unanswered {
+	return slices.SortedFunc(maps.Values(b.unanswered), func(a, b Unanswered) int { return cmp.Compare(a.Coflow, b.Coflow) })
+}
