@@ -16,6 +16,9 @@ import (
 // maxQueued bounds the messages that wait for a connection. More are dropped, and the node repeats what matters.
 const maxQueued = 256
 
+// slowestDial is how long a connection and its handshake of TLS may take, as they do on crowded cores.
+const slowestDial = 5 * time.Second
+
 // A route is a connection's purpose. Large messages have their own, so that no heartbeat waits behind a snapshot.
 type route struct {
 	to    Member
@@ -99,9 +102,7 @@ func (r refusal) Error() string { return string(r) }
 
 // connect sends messages over one connection until that fails, and says why it did.
 func (l *link) connect(ctx context.Context, first *consensus.Message) error {
-	dialling, stopDialling := context.WithTimeout(ctx, callTimeout)
-	conn, err := l.cfg.Dial(dialling, l.to)
-	stopDialling()
+	conn, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -114,6 +115,36 @@ func (l *link) connect(ctx context.Context, first *consensus.Message) error {
 	reading.Wait()
 	out.deadline.Stop()
 	return context.Cause(ctx)
+}
+
+// dial cannot tell a handshake that is slow from one whose packets are lost. The first needs time, and the second a new attempt,
+// or it would wait out TCP's back-off after a partition. So one attempt gets time, and brief ones run beside it once it is late.
+func (l *link) dial(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowestDial)
+	var beside sync.WaitGroup
+	var quicker net.Conn
+	beside.Go(func() {
+		for wait := callTimeout; quicker == nil && clock.Pause(ctx, wait); {
+			began := time.Now()
+			brief, stop := context.WithTimeout(ctx, callTimeout)
+			if conn, err := l.cfg.Dial(brief, l.to); err == nil {
+				quicker = conn
+				cancel()
+			}
+			stop()
+			wait = consensus.RetryPeriod - time.Since(began)
+		}
+	})
+	conn, err := l.cfg.Dial(ctx, l.to)
+	cancel()
+	beside.Wait()
+	if quicker == nil {
+		return conn, err
+	}
+	if err == nil {
+		hangUp(conn)
+	}
+	return quicker, nil
 }
 
 // stream puts all the messages that wait into one write.
