@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 func (s *site) socket(host string) string { return filepath.Join(s.home(host), "agent.sock") }
@@ -57,7 +58,8 @@ func (s *site) traffic() (stop func() (done int, longest time.Duration, failures
 	return func() (int, time.Duration, []error) { cancel(); running.Wait(); return done, longest, failures }
 }
 
-// longFlow keeps flow 0 moving from h0 to h1, and checks every byte. finish ends it, and gives the bytes and the longest pause.
+// longFlow keeps flow 0 moving from h0 to h1, and checks every byte. finish ends it, and gives the bytes and the longest pause,
+// without the time for which this process itself stood still.
 func (s *site) longFlow(c *client.Client, cf client.Coflow) (finish func() (int64, time.Duration, error)) {
 	ctx := s.within(3 * time.Minute)
 	w, err := c.OnHost(s.socket("h0")).Send(ctx, cf.Ticket, client.Flow{}, "h1")
@@ -67,14 +69,16 @@ func (s *site) longFlow(c *client.Client, cf client.Coflow) (finish func() (int6
 	piece := func(n int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%08d", n), 1024) }
 	enough, sent, read := make(chan struct{}), make(chan error, 1), make(chan error, 1)
 	var written, got int
-	var pause time.Duration
+	var gaps []span
+	sleep, stalls := s.watchStalls()
 	go func() {
 		for {
+			sleep(5 * time.Millisecond)
 			select {
 			case <-enough:
 				sent <- w.Close()
 				return
-			case <-time.After(5 * time.Millisecond):
+			default:
 			}
 			if _, err := w.Write(piece(written)); err != nil {
 				sent <- err
@@ -85,7 +89,7 @@ func (s *site) longFlow(c *client.Client, cf client.Coflow) (finish func() (int6
 	}()
 	go func() {
 		buffer := piece(0)
-		for last := time.Now(); ; got++ {
+		for last := clock.Now(); ; got++ {
 			if _, err := io.ReadFull(r, buffer); err != nil {
 				read <- err
 				return
@@ -93,12 +97,22 @@ func (s *site) longFlow(c *client.Client, cf client.Coflow) (finish func() (int6
 				read <- fmt.Errorf("piece %d is wrong", got)
 				return
 			}
-			pause, last = max(pause, time.Since(last)), time.Now()
+			now := clock.Now()
+			gaps, last = append(gaps, span{last, now}), now
 		}
 	}()
 	return func() (int64, time.Duration, error) {
 		close(enough)
 		sendErr, readErr := <-sent, <-read
+		pause, stalled := time.Duration(0), stalls()
+		for _, gap := range gaps {
+			length, left := gap.to-gap.from, gap.without(stalled)
+			pause = max(pause, left)
+			if length > time.Second/2 {
+				began := time.Now().Add(gap.from - clock.Now())
+				s.Logf("no piece came for %v from %s, and this process stood still for %v of that", length, began.Format("15:04:05.000"), length-left)
+			}
+		}
 		if sendErr != nil || readErr != io.EOF || got != written {
 			return 0, pause, fmt.Errorf("%d pieces written (%v), and %d read (%v)", written, sendErr, got, readErr)
 		}
