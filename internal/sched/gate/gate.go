@@ -31,8 +31,9 @@ type Gate struct {
 	floorRoom coflow.Bytes // so much of it is for a kernel's floor
 	windows   windows
 
-	hasHadLanes bool
-	headroom    headroomUse
+	hasHadLanes    bool
+	largestSegment coflow.Bytes // of any lane so far
+	headroom       headroomUse
 
 	waiting [needs]pifo
 	probes  probeTurns

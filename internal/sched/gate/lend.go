@@ -37,6 +37,7 @@ func (g *Gate) tellFollower(f *Flow) {
 // Align says up to which offset a lane has grants that it can use, and what the least is that it can use.
 func (g *Gate) Align(f *Flow, granted, segment coflow.Bytes) {
 	f.segment = segment
+	g.largestSegment = max(g.largestSegment, segment)
 	if granted != f.granted {
 		f.granted = granted
 		g.refresh(f)

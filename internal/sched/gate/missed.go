@@ -53,5 +53,5 @@ func (g *Gate) limit(now coflow.Time, usual coflow.Rate) coflow.Rate {
 	if now < g.missed.limitsUntil {
 		return g.terms.Capacity * madeUpLimit
 	}
-	return g.terms.Capacity * usual
+	return g.terms.Capacity*usual - g.unseenRate()
 }

@@ -16,6 +16,9 @@ const (
 	freeOverheadDepth = 20 * time.Millisecond
 	// framing is what the wire carries for each byte of overhead, with packets' headers and ACKs.
 	framing = 2.3
+	// A window keeps room for unseenSegments, but for no more than mostUnseen of the capacity.
+	unseenSegments = 3
+	mostUnseen     = 0.02
 )
 
 // headroomUse is a token bucket for overhead.
@@ -44,4 +47,11 @@ func (g *Gate) payOverhead(now coflow.Time) {
 		g.bucket.take(now, free.Over(h.freeAt-now), false)
 		h.freeAt = now
 	}
+}
+
+// unseenRate is the part of the capacity limit that a port with lanes leaves for bytes which no gate sees in time: segments
+// that TCP sends again, and messages that follow a window's last grant.
+// See journal/bugs/in-place/a-repeated-segment-passed-a-full-window.md.
+func (g *Gate) unseenRate() coflow.Rate {
+	return min(coflow.Rate(float64(unseenSegments*g.largestSegment)/window.Seconds()), g.terms.Capacity*mostUnseen)
 }
