@@ -91,16 +91,19 @@ func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
 	}
 	const until = 4 * time.Second
 	for later := 200 * ms; later > -200*ms; later -= 4 * ms {
-		c, err := Harsh(940010)
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.Transports, c.Threads = InPlace, 1
-		c.Workload.ScaleDown(250)
-		c.Workload.Coflows = slices.DeleteFunc(c.Workload.Coflows, func(cf workload.Coflow) bool { return cf.At > until })
-		c.Faults = slices.DeleteFunc(c.Faults, func(f fault.Fault) bool { return f.Start > until })
-		c.Faults[slices.IndexFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity })].Start += later
-		play(t, c)
+		t.Run(later.String(), func(t *testing.T) {
+			t.Parallel()
+			c, err := Harsh(940010)
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Transports, c.Threads = InPlace, 1
+			c.Workload.ScaleDown(250)
+			c.Workload.Coflows = slices.DeleteFunc(c.Workload.Coflows, func(cf workload.Coflow) bool { return cf.At > until })
+			c.Faults = slices.DeleteFunc(c.Faults, func(f fault.Fault) bool { return f.Start > until })
+			c.Faults[slices.IndexFunc(c.Faults, func(f fault.Fault) bool { return f.Kind == fault.LowerCapacity })].Start += later
+			play(t, c)
+		})
 	}
 }
 
