@@ -77,7 +77,7 @@ func (all callers) sumUp(s *coflow.Seal) {
 // callersAfter returns an unfinished coflow's callers as they will be after a seal. A seal that names no caller is that of the only
 // one, if the name is not shared. A later seal can add to what its caller has said, and take nothing back.
 func (c *record) callersAfter(s Seal) callers {
-	all, speaker := c.live.callers, caller{id: s.Caller}
+	all, speaker := c.live.callers.orUnlisted(), caller{id: s.Caller}
 	if !all.has(s.Caller) {
 		all = all.identify(s.Caller)
 	}
@@ -85,6 +85,8 @@ func (c *record) callersAfter(s Seal) callers {
 		speaker = all[i]
 	} else if s.Caller == 0 && len(all) == 1 {
 		speaker = all[0]
+	} else if i, found := all.find(unlistedCallers); found && s.Caller == 0 {
+		speaker = all[i]
 	} else if c.Sealed {
 		return all
 	}
@@ -148,7 +150,7 @@ func (r *Registry) addCaller(c *record, reg Register) {
 		c.addOlderCaller(reg)
 	} else if c.lacksCaller(reg) {
 		c.entrances = union(c.entrances, reg.Entrances)
-		c.live.callers = c.live.callers.with(caller{id: reg.Caller})
+		c.live.callers = c.live.callers.orUnlisted().with(caller{id: reg.Caller})
 	}
 	r.countLists(c, +1)
 }

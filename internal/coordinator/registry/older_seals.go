@@ -27,7 +27,17 @@ const (
 	anyHost = coflow.MaxHost + 1
 	// agentCaller was an agent that had added its own host to a coflow with no entrance.
 	agentCaller = math.MaxUint64 - 2
+	// unlistedCallers stands for all who registered an older coflow with no entrance. Only a seal with no number speaks for them.
+	unlistedCallers = agentCaller
 )
+
+// orUnlisted must come before any caller is added, or that one would pass for the only one.
+func (all callers) orUnlisted() callers {
+	if len(all) == 0 {
+		return callers{{id: unlistedCallers}}
+	}
+	return all
+}
 
 func (r *Registry) hasOlderEndings() bool { return r.setup.Protocol() < firstWithWord }
 

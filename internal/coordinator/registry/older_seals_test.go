@@ -67,3 +67,30 @@ func TestAnOlderSnapshotGivesTheCallerThatItsEntriesWould(t *testing.T) {
 		})
 	}
 }
+
+// The log does not list the callers of an older coflow with no entrance, and its ticket may have opened connections.
+func TestANewCallerDoesNotSpeakForAnOlderCoflowsUnlistedOnes(t *testing.T) {
+	wordless := Seal{Coflow: 1, Caller: 7, Seal: coflow.Seal{Tunnels: true, AcceptBroken: true}}
+	for name, c := range map[string]struct{ before, after []Command }{
+		"it registers again":   {after: []Command{sharing(7)}},
+		"it only seals":        {before: []Command{sharing(7), sharing(8)}},
+		"an agent had entered": {before: []Command{sharing(agentCaller, 2)}, after: []Command{sharing(7)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &durable{New(), t}
+			d.expect(Configure{Protocol: firstWithAnyHost, Tenants: []Tenant{{Name: "t", Weight: 1}}}, coflow.Unknown)
+			for _, entry := range append([]Command{sharing(0)}, c.before...) {
+				d.expect(entry, coflow.Active)
+			}
+			d.expect(Configure{Revision: d.Setup().Revision, Protocol: compat.Newest}, coflow.Unknown)
+			for _, entry := range append(c.after, wordless) {
+				d.expect(entry, coflow.Active)
+			}
+			if !d.told(1).Tunnels {
+				t.Error("the planner takes it for a coflow of streams, which completes with no word")
+			}
+			d.expect(vouching(7), coflow.Active)
+			d.expect(vouching(0), coflow.Complete)
+		})
+	}
+}

@@ -150,12 +150,12 @@ func (s Seal) apply(r *Registry, now coflow.Time) (Coflow, error) {
 }
 
 // takeSeal goes by the registration, and not by the seal, for whether the coflow has connections. Only an older coflow with no
-// entrance lists no caller, and its ticket may have opened some.
+// entrance has unlisted callers, and its ticket may have opened some.
 func (c *record) takeSeal(s Seal) {
 	l, after := c.live, c.callersAfter(s)
 	if !c.Sealed {
 		l.seal = s.Seal
-		l.seal.Tunnels = len(c.entrances) > 0 || s.Seal.Tunnels && len(l.callers) == 0
+		l.seal.Tunnels = len(c.entrances) > 0 || s.Seal.Tunnels && after.has(unlistedCallers)
 		s.Seal.Tunnels = s.Seal.Tunnels || l.seal.Tunnels
 		c.fixSeal(s)
 	}
