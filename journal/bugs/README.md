@@ -4,6 +4,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Endings of connections
 
+- 2027-01-10 [A new caller spoke for an older coflow's unlisted callers](endings/a-new-caller-spoke-for-unlisted-ones.md)
 - [A lost upload made a complete coflow (T2, A1, T20)](endings/a-lost-upload-made-a-complete-coflow.md)
 - 2027-01-05 [T22: A lost or old disk hid a lost connection](endings/a-lost-disk-hid-a-lost-connection.md)
 - 2027-01-05 [A43: A wrong clock hid a lost upload](endings/a-wrong-clock-hid-a-lost-upload.md)
@@ -679,6 +680,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Scheduling
 
+- 2027-01-10 [A reader's late answer passed for a nap](scheduling/a-late-answer-passed-for-a-nap.md)
 - 2027-01-05 [G1: A change of policy crashed busy agents](scheduling/a-change-of-policy-crashed-agents.md)
 - 2027-01-05 [G2: A frozen receiver kept its part of the slice](scheduling/a-frozen-receiver-kept-its-share.md)
 - 2027-01-05 [G3: A share that came and went was written off](scheduling/a-share-between-bursts-was-written-off.md)

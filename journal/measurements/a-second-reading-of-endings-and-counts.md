@@ -16,7 +16,7 @@ It was made before [counts could reopen](../decisions/a-count-settles.md#reopeni
 
 It found no ending that changes, no count that is too high, no lost stored value, and no wait or structure without a bound.
 
-One false `complete` is left, by reading. A coflow of protocol 12 with no entrance may have had connections. If a program registers its name again after the upgrade, with a caller's number and no entrance, it passes for one of streams and needs no word.
+One false `complete` is left, by reading. A coflow of protocol 12 with no entrance may have had connections. If a program registers its name again after the upgrade, with a caller's number and no entrance, it passes for one of streams and needs no word. That is [since mended](../bugs/endings/a-new-caller-spoke-for-unlisted-ones.md).
 The upgrade's steps say to let that release's jobs finish first.
 
 ## Proofs

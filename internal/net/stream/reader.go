@@ -37,6 +37,9 @@ type Reader struct {
 	askedAt coflow.Bytes // held, at the time of the question
 	waiting int          // how many reads are blocked
 
+	away   time.Duration // for how long the application has been outside its reads since the last answer
+	leftAt time.Time     // when its last read returned; zero during a read
+
 	// These fields are for a reader that Forwards.
 	forwardedUnread func() bool
 	blind           atomic.Bool // it cannot see its program
@@ -53,6 +56,7 @@ func (s *Session) Receive(ctx context.Context, flow Flow, explicit bool) (*Reade
 func (s *Session) receive(ctx context.Context, r *Reader, flow Flow, how wire.Start) (*Reader, error) {
 	r.id = 1 + rand.N[coflow.Reader](math.MaxUint64)
 	r.takenAt = time.Now()
+	r.leftAt = r.takenAt
 	if err := s.open(ctx, r, flow, how); err != nil {
 		return nil, err
 	}
@@ -167,11 +171,12 @@ func (r *Reader) await() error {
 
 // consumed follows each read, and tells the agent once a stride has been read, or at least once in a takenPeriod.
 func (r *Reader) consumed() {
+	r.leftAt = time.Now()
 	stride := max(r.stride, 1)
 	if r.forwardedUnread != nil && r.bytes.Len() == 0 {
 		stride = min(stride, PromptAck)
 	}
-	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride || time.Since(r.takenAt) >= takenPeriod {
+	if !r.whole && r.held-coflow.Bytes(r.bytes.Len())-r.reported >= stride || r.leftAt.Sub(r.takenAt) >= takenPeriod {
 		r.sendTaken()
 	}
 }
@@ -236,11 +241,15 @@ func (r *Reader) answer() {
 	default:
 		r.asked = false
 		r.pollGap = 0
-		op := wire.OpReading
+		m := wire.Local{Op: wire.OpReading}
 		if r.blind.Load() {
-			op = wire.OpPassedOn
+			m.Op = wire.OpPassedOn
 		}
-		r.send(r.report(wire.Local{Op: op}), nil)
+		if r.forwardedUnread == nil {
+			m.SetAway(r.away)
+		}
+		r.away = 0
+		r.send(r.report(m), nil)
 	}
 }
 
@@ -253,6 +262,10 @@ func (r *Reader) take(batch *bufchain.Chain, n int) (err error) {
 	}()
 	r.mu.Lock()
 	defer r.unlock()
+	if !r.leftAt.IsZero() {
+		r.away += time.Since(r.leftAt)
+		r.leftAt = time.Time{}
+	}
 	if err := r.await(); err != nil {
 		return err
 	}

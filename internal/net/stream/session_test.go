@@ -613,3 +613,28 @@ func TestACopyGivesAFullPipeLittleAtATime(t *testing.T) {
 		t.Errorf("it gave %d bytes in one slow write", pipe.largestSlow)
 	}
 }
+
+func TestAReaderSaysForHowLongItsApplicationWasAway(t *testing.T) {
+	const nap = 5 * time.Millisecond
+	a, s := newScript(t)
+	r := must(s.Receive(t.Context(), Flow{}, false))
+	stream := a.hear(wire.OpReceive).Stream
+	ask := func() (time.Duration, bool) {
+		a.say(wire.Local{Op: wire.OpReading, Stream: stream}, "")
+		answer := a.hear(wire.OpReading)
+		return answer.Away()
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer r.Close()
+	reads.Go(func() {
+		<-time.After(nap)
+		io.Copy(io.Discard, r)
+	})
+	if away, known := ask(); !known || away < nap {
+		t.Errorf("after a nap of %v it was away for %v (known: %v)", nap, away, known)
+	}
+	if away, known := ask(); !known || away != 0 {
+		t.Errorf("blocked in one read, it was away for %v (known: %v)", away, known)
+	}
+}

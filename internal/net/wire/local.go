@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/bufchain"
@@ -71,7 +72,7 @@ const (
 	// OpForget says that the coflow in Key has ended, and that no later agent need hear how its flows did.
 	OpForget
 	// OpReading asks a reader to say when its application has read everything and comes for more. The reader answers
-	// with the same op, and with the fields of OpTaken.
+	// with the same op, and with the fields of OpTaken. Limit then holds Away.
 	OpReading
 	// OpMet says that the flow's other end has come. A writer is told its Reader, before any payload leaves the host.
 	// A reader is told its writer, and in Peer the sending host.
@@ -152,6 +153,12 @@ func (m *Local) Writer() coflow.Writer { return coflow.Writer(m.Limit) }
 
 // SetWriter is the inverse of Writer.
 func (m *Local) SetWriter(w coflow.Writer) { m.Limit = coflow.Bytes(w) }
+
+// Away is for how long a reader's application has been outside its reads since the last answer to OpReading, if it can tell.
+func (m *Local) Away() (_ time.Duration, known bool) { return time.Duration(m.Limit - 1), m.Limit != 0 }
+
+// SetAway is the inverse of Away.
+func (m *Local) SetAway(d time.Duration) { m.Limit = coflow.Bytes(d) + 1 }
 
 // A Local travels as a header, then its three strings, then its payload. It never leaves the machine, so it has no checksum.
 //

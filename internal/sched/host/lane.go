@@ -20,8 +20,6 @@ import (
 const (
 	// lendFor is how long a kernel may go on without the core.
 	lendFor = 100 * time.Millisecond
-	// shortestLaneNap is shortestNap for a lane, whose reader the shell can only poll.
-	shortestLaneNap = 25 * time.Millisecond
 	// repeatsShare is the part of a port that may go to repeating asks.
 	repeatsShare = 0.005
 	// mostOwed is the most of every 100 ms that a port keeps for announcements.

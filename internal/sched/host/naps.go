@@ -38,20 +38,24 @@ func (pr *prober) askServedReaders(now coflow.Time) {
 	pr.served = pr.served[:0]
 }
 
-// countNap adds the time for which the reader has owed an answer.
-func (in *Inbound) countNap(now coflow.Time) {
-	if waited := now - in.readerAskedAt; in.readerAskedAt == 0 || waited < shortestNap || in.lane != nil && waited < shortestLaneNap {
+// countNap adds the time for which the reader has owed an answer, as far as its application was away. The rest went on
+// waking the reader and this host, which is no nap.
+func (in *Inbound) countNap(now coflow.Time, away time.Duration) {
+	away = min(away, now-in.readerAskedAt)
+	if in.readerAskedAt == 0 || away < shortestNap || in.lane != nil && away < shortestUntimedNap {
 		return
 	}
 	n := &in.naps
-	nap := now - max(in.readerAskedAt, n.countedAt)
+	nap := min(away, now-n.countedAt)
 	n.owed = min(n.owed+time.Duration(napMargin*float64(nap)), mostNapOwed)
 	n.countedAt = now
 }
 
 // reviewNaps brings napping up to date, and reports whether that has changed.
 func (in *Inbound) reviewNaps(now coflow.Time) bool {
-	in.countNap(now)
+	if waited := now - in.readerAskedAt; waited >= shortestUntimedNap { // A shorter one is left to the answer.
+		in.countNap(now, waited)
+	}
 	n := &in.naps
 	was := in.napping
 	if was {

@@ -92,11 +92,16 @@ func (pr *prober) askReader(now coflow.Time, in *Inbound) {
 
 // Answered follows Shell.Ask: the application has read up to an offset, and has come for more.
 func (r *Receiver) Answered(now coflow.Time, in *Inbound, upTo coflow.Bytes) {
+	r.AnsweredAfter(now, in, upTo, now-in.readerAskedAt)
+}
+
+// AnsweredAfter is Answered for a reader that knows for how long, at most, its application was away from its reads.
+func (r *Receiver) AnsweredAfter(now coflow.Time, in *Inbound, upTo coflow.Bytes, away time.Duration) {
 	if in.ended {
 		return
 	}
 	was := in.readerState
-	in.countNap(now)
+	in.countNap(now, away)
 	if upTo > in.readTo {
 		in.readTo = upTo
 		in.coflow.noteRead(in.readerAskedAbout)

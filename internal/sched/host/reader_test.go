@@ -178,3 +178,31 @@ func TestAnUnseenReaderHasEveryFlowProbed(t *testing.T) {
 		}
 	}
 }
+
+// The port is full, so the light tenant gets what the slice pays it: a tenth, or nearly all beside a reader that naps.
+func TestAnAnswerThatIsOnlyLateIsNoNap(t *testing.T) {
+	const late = 7 * ms
+	for _, c := range []struct {
+		away        time.Duration
+		least, most coflow.Rate
+	}{{0, 0.01, 0.015}, {late, 0.08, 0.13}} {
+		s := newSqueezed(t, 2, coflow.Ingress)
+		light := s.between(coflow.Ingress, first, 1)
+		s.tenant, s.weight = 1, 9
+		heavy := s.between(coflow.Ingress, coflow.FlowKey{Coflow: 8}, 1)
+		h := s.hosts[0]
+		h.resting = map[coflow.FlowKey]bool{heavy.Key: true}
+		in := h.Receiver.flows.byKey[heavy.Key]
+		h.Receiver.Answered(s.now, in, 0)
+		for s.now < 5*time.Second {
+			s.run(ms)
+			if in.readerAskedAt != 0 && s.now-in.readerAskedAt >= late {
+				h.Receiver.AnsweredAfter(s.now, in, in.held, c.away)
+				in.readerAskedAt = s.now // as if bytes came all the time
+			}
+		}
+		if part := coflow.Rate(light.offset) / 5 / port; part < c.least || part > c.most {
+			t.Errorf("beside a reader that is away for %v of each answer's %v, it got %.3f of the port", c.away, late, part)
+		}
+	}
+}

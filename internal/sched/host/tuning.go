@@ -82,6 +82,8 @@ const (
 	shortestNap  = 2 * time.Millisecond
 	napAskPeriod = 2 * time.Millisecond
 	napMemory    = 3 * time.Second
+	// shortestUntimedNap is shortestNap for a reader that has yet to answer, and for a lane's, which the shell can only poll.
+	shortestUntimedNap = 25 * time.Millisecond
 	// A flow counts as napping for napMargin times as long as its reader was seen to nap, and owes at most mostNapOwed.
 	napMargin   = 1.1
 	mostNapOwed = time.Second
