@@ -31,6 +31,7 @@ type loop struct {
 	trace    trace.Sorter
 	now      coflow.Time // when lock was last called
 	alarmAt  coflow.Time
+	steps    uint64
 	inPlace  InPlace  // nil until it has been restored
 	deferred []func() // calls into the core that came up while it was running
 	outbox   outbox.Outbox
@@ -63,6 +64,7 @@ func (lp *loop) stepAndUnlock() {
 	if lp.inPlace != nil {
 		lp.inPlace.Collect()
 	}
+	lp.steps++
 	lp.beforeStep()
 	lp.runDeferred()
 	next := lp.core.Step(lp.now)

@@ -25,8 +25,14 @@ func LocalCaller(socket string) tunnel.Caller {
 	return tunnel.Caller{API: tunnel.DefaultAPI, HTTP: &http.Client{Transport: transport}}
 }
 
-// IsRealTime reports whether the first host's agent says that it runs in real time.
-func (c *Cluster) IsRealTime() bool {
-	status, _ := stream.PriorityOf(stream.Unix(c.Socket(0)), time.Minute) // An agent that does not answer fails the run anyway.
-	return status.RealTime
+// AgentsStatus adds up what the agents that answer have done since their starts. The priority is the first host's.
+func (c *Cluster) AgentsStatus() (sum stream.Status) {
+	for host := range c.Config.Hosts {
+		status, _ := stream.StatusOf(stream.Unix(c.Socket(host)), 5*time.Second)
+		if host == 0 {
+			sum.Status = status.Status
+		}
+		sum.Messages, sum.Steps = sum.Messages+status.Messages, sum.Steps+status.Steps
+	}
+	return sum
 }

@@ -18,8 +18,15 @@ func Ping(dial Dialer, timeout time.Duration) error {
 	return err
 }
 
-// PriorityOf returns what an agent says of its processor priority, in its answer to a ping.
-func PriorityOf(dial Dialer, timeout time.Duration) (status priority.Status, err error) {
+// A Status is what an agent says of itself in its answer to a ping.
+type Status struct {
+	priority.Status
+	Messages uint64 `json:"messages"` // that it has sent to other agents
+	Steps    uint64 `json:"steps"`    // of its core
+}
+
+// StatusOf pings an agent.
+func StatusOf(dial Dialer, timeout time.Duration) (status Status, err error) {
 	text, err := ping(dial, timeout)
 	if err == nil {
 		err = json.Unmarshal([]byte(text), &status)

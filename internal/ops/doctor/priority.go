@@ -7,8 +7,8 @@ import (
 
 // priority says whether the agent gets a core at once. The check of the local agent reports one that does not answer.
 func (e *examination) priority() {
-	if status, err := stream.PriorityOf(stream.Unix(e.Client.Agent), callTimeout); err == nil {
-		e.judgePriority(status)
+	if status, err := stream.StatusOf(stream.Unix(e.Client.Agent), callTimeout); err == nil {
+		e.judgePriority(status.Status)
 	}
 }
 
