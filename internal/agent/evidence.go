@@ -81,7 +81,7 @@ func (a *Agent) BeginConnection(t coflow.Ticket) *Connection {
 	a.lock()
 	defer a.stepAndUnlock()
 	counted := a.core.Connections.Open(a.now, t)
-	a.core.Connections.Begin(a.now, counted)
+	a.core.Connections.BeginAloud(a.now, counted)
 	return &Connection{agent: a, ticket: t, counted: counted}
 }
 

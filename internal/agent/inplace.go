@@ -73,7 +73,7 @@ func (a *Agent) WithLock(f func()) bool {
 func (a *Agent) BeginInPlace(counted *host.Connection) {
 	a.lock()
 	defer a.stepAndUnlock()
-	a.core.Connections.Begin(a.now, counted)
+	a.core.Connections.BeginAloud(a.now, counted)
 }
 
 // Core is the agent's core.

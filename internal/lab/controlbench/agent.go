@@ -53,7 +53,7 @@ type schedule struct {
 	changes    coflow.Time // when its next event is, or Never
 	reportsAt  coflow.Time // when the next event is that calls for a report, on a host that has other coflows
 	drains     coflow.Time // when its ingress port next has no flow left, which may be what completes the coflow
-	turns      coflow.Time // when its egress port next gets its first flow or loses its last, or Never
+	empties    coflow.Time // when each of its ports has next had no flow left, or Never
 	started    bool
 	open       [2]bool // by side
 	flows      uint32  // that are open
@@ -71,29 +71,29 @@ func (c *schedule) refresh() {
 	if i := slices.IndexFunc(u.script, func(e event) bool { return e.at-u.since >= host.Heartbeat || e.at >= u.demoted }); i >= 0 {
 		c.reportsAt = u.script[i].at
 	}
-	_, c.drains = u.nextBusySpan(coflow.Ingress)
-	fills, drains := u.nextBusySpan(coflow.Egress)
-	c.turns = min(fills, drains)
+	c.drains, c.empties = u.nextDrain(coflow.Ingress), 0
+	for side, open := range c.open {
+		if open {
+			c.empties = max(c.empties, u.nextDrain(coflow.Side(side)))
+		}
+	}
 }
 
-// nextBusySpan returns when a port next gets its first flow, and when it next has none left. Either may be Never.
-func (u *hostCoflow) nextBusySpan(side coflow.Side) (fills, drains coflow.Time) {
-	fills, open := coflow.Never, u.ports[side].open
+// nextDrain returns when a port next has no flow left, or Never.
+func (u *hostCoflow) nextDrain(side coflow.Side) coflow.Time {
+	open := u.ports[side].open
 	for i := range u.script {
 		if e := &u.script[i]; e.side == side {
-			if open == 0 && e.opened > 0 {
-				fills = e.at
-			}
 			open += e.opened
 			if e.finishes {
 				open--
 				if open == 0 {
-					return fills, e.at
+					return e.at
 				}
 			}
 		}
 	}
-	return fills, coflow.Never
+	return coflow.Never
 }
 
 // A senderAck is a sender's acknowledgement that a full report has made it repeat, once that is due.
@@ -208,10 +208,11 @@ func (a *agent) scheduleReport(c *schedule) {
 	if c.reportsAt != coflow.Never {
 		a.reportBy(a.pace.Change(c.reportsAt))
 	}
-	if next := min(c.turns, c.drains); a.worker.InPlace && next != coflow.Never { // The leader is told of open connections unasked.
-		a.reportBy(a.pace.Urgent(next))
-	} else if c.drains != coflow.Never {
+	switch {
+	case !a.worker.InPlace && c.drains != coflow.Never:
 		a.reportBy(a.pace.Drained(c.drains, c.drains-c.hostCoflow.since))
+	case a.worker.InPlace && c.flows > 0 && c.empties != coflow.Never && !a.pace.IsPaced(): // The last report has had them as open.
+		a.reportBy(a.pace.Urgent(c.empties))
 	}
 }
 
@@ -302,7 +303,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 		if u := c.hostCoflow; changed || r.Full && c.started || counts && grown {
 			ports := [2]wire.PortCoflow{u.ports[0].at(now), u.ports[1].at(now)}
 			if bytes := ports[0].Bytes + ports[1].Bytes; changed || r.Full || a.pace.TellsGrowth(c.id, u.told, bytes) {
-				r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: ports})
+				r.Coflows = append(r.Coflows, wire.HostCoflow{Coflow: c.id, Ports: ports, Held: a.worker.InPlace && c.open[coflow.Egress]})
 				u.told = bytes
 			}
 		}

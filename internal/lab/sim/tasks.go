@@ -19,7 +19,7 @@ func (m *machine) openTunnel(s *source) bool {
 		return false
 	}
 	s.connection = m.core.Connections.Open(m.local, s.ticket)
-	m.core.Connections.Begin(m.local, s.connection)
+	m.core.Connections.BeginAloud(m.local, s.connection)
 	m.tellDriver(s.key, tunnelOpened)
 	return true
 }

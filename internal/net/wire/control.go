@@ -235,7 +235,7 @@ type Lease struct {
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
 	Missing []coflow.Host
 
-	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term.
+	// ClosedUpTo is like a Closed for all tenants. It covers the coflows that ended before the leader's term, and stands in for a long list.
 	ClosedUpTo coflow.Arrival
 	// WallClock is the leader's, in Unix seconds, or 0. It says when tickets expire.
 	WallClock int64
@@ -313,7 +313,7 @@ type AckRate struct {
 	Rate   uint32
 }
 
-// Closed tells a host that none of a tenant's coflows that arrived after UpTo has been cancelled or has failed.
+// Closed tells a host that none of a tenant's coflows that arrived after UpTo has ended.
 type Closed struct {
 	Tenant coflow.Tenant
 	UpTo   coflow.Arrival

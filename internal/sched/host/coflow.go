@@ -63,6 +63,7 @@ type portCoflow struct {
 	gated           gate.Coflow
 	outcomes        outcome.Cache
 	regainedAt      map[coflow.Host]coflow.Time // when a flow that had lost that peer last heard from it again
+	hadStream       bool                        // One has ended here. The coflow's completion may wait for that news, unlike a connection's.
 
 	// During a review these two gather the next values of Stalled and Waiting.
 	stalling uint32

@@ -83,9 +83,12 @@ func (cn *Connections) ForgivesLosses(now coflow.Time, t coflow.Ticket) bool {
 	return c.seal != nil && c.seal.AcceptBroken || c.state.Ended()
 }
 
-// reportIfOver reports at once that a coflow with tunnels has nothing left here, since its ending may wait for that.
+// reportIfOver reports at once that a coflow with tunnels has nothing left here, if its ending may wait for that. It waits only for
+// what the leader has been told is open, and only if its seal does not end it. The leader tells this host of such a seal at once.
+// A small cluster can afford to spare it that round trip.
 func (cn *Connections) reportIfOver(now coflow.Time, c *hostCoflow) {
-	if c.holds == 0 && c.awaited() == 0 && !c.state.Ended() {
+	isAwaited := (c.told.open || c.told.held) && (c.seal != nil || !cn.timer.IsPaced())
+	if isAwaited && c.holds == 0 && c.awaited() == 0 && !c.state.Ended() {
 		cn.timer.ReportUrgently(now)
 	}
 }
@@ -115,7 +118,7 @@ func (cn *Connections) Open(now coflow.Time, t coflow.Ticket) *Connection {
 	return &Connection{coflow: cn.coflows.forTicket(now, t)}
 }
 
-// Begin says that a program may write to a connection from now on. The leader is told so until End.
+// Begin says that a program may write to a connection from now on. Regular reports say so until End.
 func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	c := conn.coflow
 	if conn.stage != connectionOpened || !c.keepsTally() {
@@ -125,6 +128,15 @@ func (cn *Connections) Begin(now coflow.Time, conn *Connection) {
 	c.tally.Begin()
 	if c.tally.Open() == 1 {
 		cn.queueTally(c)
+	}
+}
+
+// BeginAloud is Begin for a connection whose job may seal without accepting broken ones, unlike an engine. Such a seal waits for the
+// connections that the leader knows to be open, so a cluster that can afford it reports the first at once.
+func (cn *Connections) BeginAloud(now coflow.Time, conn *Connection) {
+	wasQuiet := conn.coflow.tally.Open() == 0
+	cn.Begin(now, conn)
+	if wasQuiet && conn.AtStake() && !cn.timer.IsPaced() {
 		cn.timer.ReportUrgently(now)
 	}
 }

@@ -53,6 +53,9 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 			c.seal = &coflow.Seal{Flows: slices.Clone(s.Seal.Flows), Tunnels: s.Seal.Tunnels, AcceptBroken: s.Seal.AcceptBroken}
 			h.failFlows(now, c, ErrNotSealed, func(f *flow) bool { return !c.allows(f.Key.Flow) })
 			h.shell.Sealed(c.id)
+			if s.Seal.Tunnels {
+				h.Connections.reportIfOver(now, c)
+			}
 		} else if c != nil && s.Seal.AcceptBroken { // The caller on this host has given its word too.
 			c.seal.AcceptBroken = true
 		}

@@ -85,13 +85,14 @@ func (l *lifecycle) closed(now coflow.Time, f *flow, err error, isUnmetWriter bo
 	}
 	pc.outcomes.Add(f.Key, how)
 	pc.Open--
+	pc.hadStream = pc.hadStream || f.Key.Flow < coflow.FirstTunnelFlow
 	f.coflow.stirredAt = now
 	if err == nil {
 		pc.Finished++
 		f.coflow.noteRead(f.movedAt)
 	}
 	l.coflows.noteChanged(f.coflow)
-	if pc.Open == 0 && f.side == coflow.Ingress { // This may be what completes the coflow.
+	if pc.Open == 0 && f.side == coflow.Ingress && pc.hadStream { // This may be what completes the coflow.
 		l.timer.ReportBy(l.timer.Drained(now, now-f.coflow.since))
 	}
 	if f.lane != nil && f.lane.dismissed {

@@ -354,31 +354,65 @@ func TestAYoungCoflowCostsOnlyItsAcknowledgementUnlessItMayBeWide(t *testing.T) 
 	}
 }
 
-func TestAHostReportsItsConnectionsAtOnceAndUnasked(t *testing.T) {
-	s := newTestNet(t, 1)
-	a := s.hosts[0]
-	cn := a.Connections
-	_ = cn.Hold(s.now, ticket)
-	conn := cn.Open(s.now, ticket)
-	s.run(time.Millisecond)
-	for _, step := range []struct {
-		event   func()
+func TestAHostReportsAConnectionAtOnceOnlyIfAnEndingMayWaitForThat(t *testing.T) {
+	type step struct {
+		event   string
+		within  time.Duration // 0 if no report follows
 		open    bool
 		outcome coflow.Outcome
+	}
+	begin, told := step{event: "begin"}, step{"wait", wire.MaxReportGap, true, coflow.Clean}
+	for name, c := range map[string]struct {
+		gap   time.Duration
+		steps []step
 	}{
-		{func() { cn.Begin(s.now, conn) }, true, coflow.Clean},
-		{func() { cn.Lose(s.now, ticket, "it was reset") }, true, coflow.Lost},
-		{func() { cn.End(s.now, conn); cn.Release(s.now, ticket.Coflow) }, false, coflow.Lost},
+		"a short one":                  {0, []step{begin, {event: "end"}, {"wait", Heartbeat, false, coflow.Clean}}},
+		"one aloud":                    {0, []step{{"begin aloud", ms, true, coflow.Clean}, {"lose", ms, true, coflow.Lost}, {"end", ms, false, coflow.Lost}}},
+		"one aloud in a large cluster": {Heartbeat, []step{{event: "begin aloud"}, told}},
+		"a lost one":                   {0, []step{begin, {"lose", ms, true, coflow.Lost}, {"end", ms, false, coflow.Lost}}},
+		"a long one":                   {0, []step{begin, told, {"end", ms, false, coflow.Clean}}},
+		"a long one in a large cluster, sealed before its end": {Heartbeat, []step{begin, told, {event: "seal"}, {"end", ms, false, coflow.Clean}}},
+		"a long one in a large cluster, sealed after its end":  {Heartbeat, []step{begin, told, {event: "end"}, {"seal", ms, false, coflow.Clean}}},
 	} {
-		a.reports = nil
-		step.event()
-		s.run(time.Millisecond)
-		if len(a.reports) != 1 || len(a.reports[0].Tallies) != 1 {
-			t.Fatalf("the reports %+v followed", a.reports)
-		}
-		if told := a.reports[0].Tallies[0]; told.Open != step.open || told.Outcome != step.outcome {
-			t.Errorf("the host has told %+v, want it open: %v, and %v", told, step.open, step.outcome)
-		}
+		t.Run(name, func(t *testing.T) {
+			s := newTestNet(t, 1)
+			a := s.hosts[0]
+			cn := a.Connections
+			s.run(ms)
+			a.lease(func(l *wire.Lease) { l.ReportGap = c.gap })
+			_ = cn.Hold(s.now, ticket)
+			conn := cn.Open(s.now, ticket)
+			for _, step := range c.steps {
+				a.reports = nil
+				switch step.event {
+				case "begin":
+					cn.Begin(s.now, conn)
+				case "begin aloud":
+					cn.BeginAloud(s.now, conn)
+				case "lose":
+					cn.Lose(s.now, ticket, "it was reset")
+				case "end":
+					cn.End(s.now, conn)
+					cn.Release(s.now, ticket.Coflow)
+				case "seal":
+					a.lease(func(l *wire.Lease) {
+						l.ReportGap, l.Sealed = c.gap, []wire.Sealed{{Coflow: ticket.Coflow, Seal: coflow.Seal{Tunnels: true}}}
+					})
+				}
+				for end := s.now + max(step.within, ms); s.now < end && len(a.reports) == 0; {
+					s.run(ms)
+				}
+				if step.within == 0 && len(a.reports) == 0 {
+					continue
+				}
+				if step.within == 0 || len(a.reports) != 1 || len(a.reports[0].Tallies) != 1 {
+					t.Fatalf("after %s, the reports %+v followed", step.event, a.reports)
+				}
+				if told := a.reports[0].Tallies[0]; told.Open != step.open || told.Outcome != step.outcome {
+					t.Errorf("after %s the host has told %+v, want it open: %v, and %v", step.event, told, step.open, step.outcome)
+				}
+			}
+		})
 	}
 }
 

@@ -25,6 +25,22 @@ func TestAFloodOfCancellationsAddsOneRowToALease(t *testing.T) {
 	}
 }
 
+func TestOneMarkStandsForAllTenantsWhenALeaseWouldNeedTooMany(t *testing.T) {
+	const hosts, most = 2048, closuresPerRound / 2048
+	var all closures
+	for tenants := 1; tenants <= 3*most; tenants++ {
+		before := all.version
+		for i := range tenants {
+			all.note(coflow.Ticket{Coflow: coflow.ID(1000*tenants - i), Tenant: coflow.Tenant(i)}, hosts)
+		}
+		var l wire.Lease
+		all.tell(&l, before)
+		if tenants <= most && (len(l.Closed) != tenants || l.ClosedUpTo != 0) || tenants > most && (l.Closed != nil || l.ClosedUpTo != coflow.Arrival(1000*tenants)) {
+			t.Errorf("after endings of %d tenants, a lease has %v and doubts all up to %d", tenants, l.Closed, l.ClosedUpTo)
+		}
+	}
+}
+
 // GA10
 func TestLeasesTellOfTicketsThatASetupHasMadeVoid(t *testing.T) {
 	l := newTerm(t, Progress{})

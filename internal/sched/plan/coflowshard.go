@@ -148,8 +148,10 @@ func (s *coflowShard) queueUpdates(now coflow.Time) {
 			u := c.addUpdate(hc)
 			u.ended, u.counting = c.ended, wire.Counted
 			u.coflowsDelta = -1
-			if hc.held || !c.ended.Finished() && hc.open() > 0 { // The host must stop taking tunnels, or abort its flows.
+			if !c.ended.Finished() && hc.open() > 0 { // The host must abort its flows.
 				u.urgency = atOnce
+			} else if hc.held {
+				u.urgency = s.planner.urgencyOfFinish()
 			}
 		}
 		s.spareTables.put(c.hosts)
@@ -164,7 +166,7 @@ func (s *coflowShard) queueSeals() {
 		for hc := range c.hosts.all {
 			u := c.addUpdate(hc)
 			u.seal = c.seal
-			if hc.held { // The host must stop taking tunnels.
+			if hc.isAwaitedBy(c.seal) {
 				u.urgency = atOnce
 			}
 		}

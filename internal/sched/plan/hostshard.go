@@ -237,11 +237,12 @@ func (s *hostShard) buildLease(now coflow.Time, h *host) *wire.Lease {
 		Sealed:      h.takeSeals(l.Sealed[:0]),
 		Uplink:      p.appendUplinkShares(l.Uplink[:0], h),
 		Ended:       h.ended,
-		Closed:      p.closures.appendNewer(l.Closed[:0], h.closures),
+		Closed:      l.Closed[:0],
 		ClosedUpTo:  p.config.ClosedUpTo,
 
 		SavedAcks: p.savedAcks(h),
 	}
+	p.closures.tell(l, h.closures)
 	if h.crowded {
 		l.Missing = p.missing
 	}

@@ -32,6 +32,9 @@ func (hc *hostCoflow) open() int {
 	return n
 }
 
+// isAwaitedBy reports whether the host must hear of a seal at once. It must stop taking tunnels, and say when its last has ended.
+func (hc *hostCoflow) isAwaitedBy(s *coflow.Seal) bool { return hc.held || s.Tunnels && hc.open() > 0 }
+
 // A hostTable holds one coflow's hostCoflows side by side, with an open-addressed hash table to find them by host.
 // The leader spends its time waiting for memory, and a map of pointers would cost a cache miss for each host.
 // An entry is never removed.

@@ -190,6 +190,15 @@ func (c *activeCoflow) urgencyOfTerms(now coflow.Time, from uint8) urgency {
 	return later
 }
 
+// urgencyOfFinish is how soon a host that holds a coflow should hear that it has finished. That cuts off no flow, and only closes
+// the coflow's ports there.
+func (p *Planner) urgencyOfFinish() urgency {
+	if p.ReportGap() > updateGap {
+		return withNextLease
+	}
+	return soon
+}
+
 // firstReportsWithin is how long hosts may wait before they first report a new coflow.
 func (p *Planner) firstReportsWithin() time.Duration {
 	if p.rules.IsCentral() {

@@ -135,8 +135,10 @@ func (s *coflowShard) applyInactiveRow(now coflow.Time, r *row) {
 	}
 	u := s.addUpdate(r.host, r.hostID, r.reported.Coflow)
 	u.ended, u.counting = state, s.announce(now, r.reported.Coflow, r.hostID)
-	if r.reported.Held || !state.Finished() {
+	if !state.Finished() {
 		u.urgency = urgent
+	} else if r.reported.Held {
+		u.urgency = s.planner.urgencyOfFinish()
 	}
 }
 
@@ -235,7 +237,7 @@ func (c *activeCoflow) applyRow(now coflow.Time, r *row) {
 	}
 	if isNew || r.full {
 		u.seal = c.seal
-		if c.seal != nil && hc.held {
+		if c.seal != nil && hc.isAwaitedBy(c.seal) {
 			u.urgency = atOnce
 		}
 	}

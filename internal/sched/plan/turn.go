@@ -101,7 +101,7 @@ func (p *Planner) joinChanges(changes []Change) {
 			p.active[last].index = c.index
 			p.active[c.index] = p.active[last]
 			p.active = slices.Delete(p.active, last, last+1)
-			p.closures.note(c.ticket)
+			p.closures.note(c.ticket, len(p.sortedHosts))
 		}
 	}
 }

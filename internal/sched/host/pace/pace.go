@@ -32,6 +32,9 @@ func (p *Pace) Hear(l *wire.Lease) {
 	p.backoff = min(l.Backoff, wire.MaxReportGap)
 }
 
+// IsPaced reports whether the cluster is so large, or its leader so busy, that changes must wait for longer than Gap.
+func (p *Pace) IsPaced() bool { return p.gap > Gap }
+
 // Change returns when to report something that the leader's order depends on. A moment's wait gathers the changes that
 // come together.
 func (p *Pace) Change(now coflow.Time) coflow.Time {
