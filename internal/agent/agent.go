@@ -69,6 +69,8 @@ type Agent struct {
 	acks         *acksWriter
 	revocation   revocation
 
+	savedHosts directory.Store // It belongs to persistState.
+
 	// The loop's lock guards all that follows.
 	met       []*source // have heard of their readers since the last step
 	epochs    epochs

@@ -3,7 +3,6 @@ package agent
 import (
 	"errors"
 
-	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
@@ -27,10 +26,12 @@ func (a *Agent) HostNamed(name string) (wire.HostEntry, bool) {
 // takeDirectory adopts a new directory. It ends the flows of revoked tickets, and drops the links to hosts that have moved
 // or been revoked.
 func (a *Agent) takeDirectory(received wire.Directory) {
-	d := directory.New(received, a.node.Hosts)
+	a.mu.Lock()
+	old := a.directory // Only this function replaces it, and its calls do not overlap.
+	a.mu.Unlock()
+	d := old.Next(received, a.node.Hosts)
 	a.lock()
 	defer a.stepAndUnlock()
-	old := a.directory
 	a.directory = d
 	a.enterLife(d.Life, d.Version.Epoch)
 	a.learnSetup(a.now)

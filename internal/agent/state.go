@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/durable"
@@ -18,8 +19,8 @@ import (
 const (
 	stateName   = "agent.json"
 	statePeriod = time.Second
-	// stateFormat rises with any change but a new field. A file that names no format has this one.
-	stateFormat = 1
+	// stateFormat rises with any change but a new field. Format 1, or none, has all hosts in its directory, and is written if it can be.
+	stateFormat = 2
 )
 
 // state is what an agent saves for its successor. With it the successor can find its peers and keep to the right floor
@@ -33,15 +34,16 @@ type state struct {
 	Settings   coflow.Settings
 	Version    wire.SetupVersion // of Capacity and Settings
 	Directory  wire.Directory
-	Overruled  uint64   // see epochs.overruled
-	Secrets    []string // for receipts, the newest first
+	Hosts      directory.Differences `json:",omitzero"` // Only in the file, they may stand in for the directory's.
+	Overruled  uint64                // see epochs.overruled
+	Secrets    []string              // for receipts, the newest first
 }
 
 func (a *Agent) statePath() string { return filepath.Join(a.node.Paths.Data, stateName) }
 
 // Forget removes from a data directory what belongs to one host, so that the machine can become another.
 func Forget(dataDir string) error {
-	var err error
+	err := new(directory.Store{Dir: dataDir}).Tidy()
 	for _, name := range []string{stateName, acksName} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dataDir, name)))
 	}
@@ -52,6 +54,7 @@ func (a *Agent) loadState() (state, error) {
 	capacity := coflow.Rate(a.node.Self.Capacity)
 	fresh := state{Cluster: a.node.Name, Host: a.Host(), Configured: capacity, Capacity: capacity, Settings: a.node.Settings.Core()}
 	fresh.Settings.Mode = 0 // The file may say observe long after the cluster has begun to enforce.
+	a.savedHosts.Dir = a.node.Paths.Data
 	text, err := os.ReadFile(a.statePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, os.MkdirAll(a.node.Paths.Data, 0o700)
@@ -59,6 +62,10 @@ func (a *Agent) loadState() (state, error) {
 		return fresh, err
 	}
 	saved, err := parseState(text)
+	if err == nil {
+		saved.Directory.Hosts, err = a.savedHosts.Join(saved.Directory.Hosts, saved.Hosts)
+		saved.Hosts = directory.Differences{}
+	}
 	switch {
 	case err != nil:
 		a.log.Warn("ignoring the saved state, which the coordinators will replace", "file", a.statePath(), "error", err)
@@ -93,7 +100,6 @@ func (a *Agent) persistState(saved state) {
 	for running, wait := true, time.Duration(0); running; wait = statePeriod {
 		running = a.pause(wait)
 		current := saved
-		current.Format = stateFormat
 		secret := a.node.Trust.ReceiptSecret()
 		a.mu.Lock()
 		a.receipts.Adopt(secret)
@@ -108,8 +114,7 @@ func (a *Agent) persistState(saved state) {
 		if reflect.DeepEqual(current, saved) {
 			continue
 		}
-		text, _ := json.Marshal(current) // Plain data cannot fail to encode.
-		if err := durable.WriteFile(a.statePath(), text, 0o600); err == nil {
+		if err := a.saveState(current); err == nil {
 			saved = current
 			warned = false
 		} else if !warned {
@@ -117,4 +122,21 @@ func (a *Agent) persistState(saved state) {
 			a.log.Warn("cannot save the state; a restart without a leader would use the last that was saved", "error", err)
 		}
 	}
+}
+
+func (a *Agent) saveState(s state) (err error) {
+	s.Directory.Hosts, s.Hosts, err = a.savedHosts.Split(s.Directory.Hosts)
+	if err != nil {
+		return err
+	}
+	s.Format = 1
+	if s.Hosts.Base != "" {
+		s.Format = stateFormat
+	}
+	text, _ := json.Marshal(s) // Plain data cannot fail to encode.
+	if err := durable.WriteFile(a.statePath(), text, 0o600); err != nil {
+		return err
+	}
+	_ = a.savedHosts.Tidy() // The next change tries again.
+	return nil
 }

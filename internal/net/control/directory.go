@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
+	"sort"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -96,34 +96,40 @@ type directoryCopy struct {
 	digests   []wire.PageDigest // sorted by number, and replaced rather than written to
 }
 
-// with returns the copy that results from replacing some pages.
+// with returns the copy that results from replacing some pages. It copies the other hosts, and neither decodes nor indexes them.
 func (r directoryCopy) with(pages []wire.Page) (directoryCopy, error) {
-	digests := make(map[uint32]wire.PageDigest, len(r.digests))
-	for _, d := range r.digests {
-		digests[d.Number] = d
+	if !slices.IsSortedFunc(pages, func(a, b wire.Page) int { return cmp.Compare(a.Number, b.Number) }) {
+		return r, fmt.Errorf("%w: the directory's pages are out of order", wire.ErrMalformed)
 	}
-	hosts := make(map[uint32][]wire.HostEntry, len(r.digests))
-	for _, h := range r.directory.Hosts {
-		hosts[pageOf(h.Host)] = append(hosts[pageOf(h.Host)], h)
-	}
-	next := directoryCopy{directory: r.directory}
+	next, oldHosts, oldDigests := directoryCopy{directory: r.directory}, r.directory.Hosts, r.digests
+	hosts := slices.Grow([]wire.HostEntry(nil), len(oldHosts))
 	for _, page := range pages {
 		var part wire.Directory
 		if err := part.Decode(page.Part); err != nil {
 			return r, fmt.Errorf("page %d of the directory: %w", page.Number, err)
 		}
-		digests[page.Number] = page.PageDigest
-		hosts[page.Number] = part.Hosts
+		var earlierHosts []wire.HostEntry
+		var earlierDigests []wire.PageDigest
+		earlierHosts, oldHosts = aroundPage(oldHosts, page.Number, func(h *wire.HostEntry) uint32 { return pageOf(h.Host) })
+		earlierDigests, oldDigests = aroundPage(oldDigests, page.Number, func(d *wire.PageDigest) uint32 { return d.Number })
+		hosts, next.digests = append(append(hosts, earlierHosts...), part.Hosts...), append(next.digests, earlierDigests...)
 		if page.Number == 0 {
 			next.directory = part
-		} else if len(part.Hosts) == 0 {
-			delete(digests, page.Number)
+		}
+		if page.Number == 0 || len(part.Hosts) > 0 {
+			next.digests = append(next.digests, page.PageDigest)
 		}
 	}
-	next.directory.Hosts = nil
-	for _, number := range slices.Sorted(maps.Keys(digests)) {
-		next.digests = append(next.digests, digests[number])
-		next.directory.Hosts = append(next.directory.Hosts, hosts[number]...)
+	next.directory.Hosts, next.digests = append(hosts, oldHosts...), append(next.digests, oldDigests...)
+	if len(next.directory.Hosts) == 0 {
+		next.directory.Hosts = nil
 	}
 	return next, nil
+}
+
+// aroundPage returns the parts of a sorted list that belong to earlier pages, and to later ones.
+func aroundPage[T any](list []T, page uint32, pageOf func(*T) uint32) (earlier, later []T) {
+	first := sort.Search(len(list), func(i int) bool { return pageOf(&list[i]) >= page })
+	end := sort.Search(len(list), func(i int) bool { return pageOf(&list[i]) > page })
+	return list[:first], list[end:]
 }
