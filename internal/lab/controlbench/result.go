@@ -51,10 +51,14 @@ type Result struct {
 
 	Plan      report.Summary `json:"plan_ms"`
 	Staleness report.Summary `json:"staleness_ms"` // from a change at an agent to the lease that answers its report
-	Register  report.Summary `json:"register_ms"`
-	Complete  report.Summary `json:"complete_ms"` // from a coflow's last flow until its job knows
-	Unsaved   report.Summary `json:"unsaved_ms"`  // the age of a coflow's durable count, which a failover would roll back to
-	LoadLag   report.Summary `json:"load_lag_ms"` // how late the synthetic agents were, which is part of staleness
+	Register  report.Summary `json:"register_ms"`  // These two include the calls during faults.
+	Complete  report.Summary `json:"complete_ms"`  // from a coflow's last flow until its job knows
+	Unsaved   report.Summary `json:"unsaved_ms"`   // the age of a coflow's durable count, which a failover would roll back to
+	LoadLag   report.Summary `json:"load_lag_ms"`  // how late the synthetic agents were, which is part of staleness
+
+	// These leave out the calls that met the 300 ms after a leader's kill.
+	RegisterOutsideElections report.Summary `json:"register_outside_elections_ms,omitzero"`
+	CompleteOutsideElections report.Summary `json:"complete_outside_elections_ms,omitzero"`
 
 	RegisterP99BySecond []float64 `json:"register_p99_ms_by_second"` // by when the job was due
 
@@ -100,14 +104,15 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		sum.LagAtStart.Merge(&c.LagAtStart)
 		sum.Unsaved.Merge(&c.Unsaved)
 		sum.Withheld += c.Withheld
-		sum.Register.Merge(&c.Register)
-		sum.Complete.Merge(&c.Complete)
+		sum.Register.merge(&c.Register)
+		sum.Complete.merge(&c.Complete)
 		sum.Calls = sum.Calls + c.Calls
 		sum.Flows = sum.Flows + c.Flows
 		sum.Active = sum.Active + c.Active
 		sum.Unfinished = sum.Unfinished + c.Unfinished
 		sum.Expired = sum.Expired + c.Expired
 		sum.AtHomes += c.AtHomes
+		sum.Registrations += c.Registrations
 		sum.ExpiredWhileLate += c.ExpiredWhileLate
 		sum.ExpiredAtStart += c.ExpiredAtStart
 		sum.Failure = cmp.Or(sum.Failure, c.Failure)
@@ -120,11 +125,17 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 	r := &Result{
 		Kind: "emulated", Agents: o.Agents, Seconds: o.Duration.Seconds(), MachineCores: runtime.NumCPU(),
 		ActiveCoflows: per(sum.Active.Seconds(), o.Duration), FlowsPerS: per(float64(sum.Flows), o.Duration),
-		RegistrationsPerS: per(float64(sum.Register.Count()), max(o.Duration, sum.LastRegistered)),
+		RegistrationsPerS: per(float64(sum.Registrations), max(o.Duration, sum.LastRegistered)),
 		AtHomesPerS:       per(float64(sum.AtHomes), max(o.Duration, sum.LastRegistered)),
 		Plan:              w.Plans.Summary(), Staleness: sum.Staleness.Summary(),
-		Register: sum.Register.Summary(), Complete: sum.Complete.Summary(), Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
+		Unsaved: sum.Unsaved.Summary(), LoadLag: sum.Lag.Summary(),
 		StartMS: report.MS(sum.Started), ExpiredAtStart: sum.ExpiredAtStart, LeasesExpired: sum.Expired, LeaseMarginMS: report.MS(sum.LeastMargin), Unfinished: sum.Unfinished, FirstFailure: sum.Failure,
+	}
+	var register, complete report.Summary
+	r.Register, register = sum.Register.summarize(w.Kills)
+	r.Complete, complete = sum.Complete.summarize(w.Kills)
+	if o.Failover || o.RollingRestart {
+		r.RegisterOutsideElections, r.CompleteOutsideElections = register, complete
 	}
 	if w.Bystander != nil {
 		r.Bystander = w.Bystander.Summary()
@@ -237,7 +248,8 @@ func (r *Result) Print(w io.Writer) {
 		name string
 		report.Summary
 	}{
-		{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"the same for a bystander", r.Bystander}, {"complete", r.Complete},
+		{"plan", r.Plan}, {"staleness", r.Staleness}, {"register", r.Register}, {"  outside elections", r.RegisterOutsideElections}, {"  for a bystander", r.Bystander},
+		{"complete", r.Complete}, {"  outside elections", r.CompleteOutsideElections},
 		{"age of saved counts", r.Unsaved}, {"load's own lag", r.LoadLag},
 	} {
 		if row.P99 > 0 {

@@ -50,17 +50,19 @@ type workerOrders struct {
 
 // A workerResult covers the measured window, except where it says otherwise.
 type workerResult struct {
-	Staleness, Register, Complete report.Histogram
-	Lag                           report.Histogram // from when a report was due until its agent made it
-	LagAtStart                    report.Histogram // the same before the window, once the agent has a lease
-	Unsaved                       report.Histogram // the age of durable counts
-	Calls, Flows                  int64
-	AtHomes                       int64         // registrations
-	Active                        time.Duration // the lives of all coflows together
-	LastRegistered                time.Duration // since the window opened
-	RegisterBySecond              []report.Histogram
+	Staleness              report.Histogram
+	Lag                    report.Histogram // from when a report was due until its agent made it
+	LagAtStart             report.Histogram // the same before the window, once the agent has a lease
+	Unsaved                report.Histogram // the age of durable counts
+	Calls, Flows           int64
+	Registrations, AtHomes int64
+	Active                 time.Duration // the lives of all coflows together
+	LastRegistered         time.Duration // since the window opened
+	RegisterBySecond       []report.Histogram
 
 	// The remaining fields cover the whole run.
+	Register, Complete callTimes
+
 	Started             time.Duration // from when the agents dialled until all had their connections and a lease
 	Unfinished, Expired int64
 	ExpiredAtStart      int64 // the part of Expired that came before the window
@@ -370,9 +372,8 @@ func (c *worker) runJob(ctx context.Context, s shuffle, at, end coflow.Time) err
 	}
 	if now := clock.Now(); now < done {
 		return fmt.Errorf("coflow %d was complete %v before its last flow", id, done-now)
-	} else if c.measuring(done) {
-		c.result.Complete.Add(now - done)
 	}
+	c.noteCall(&c.result.Complete, done)
 	return nil
 }
 
@@ -409,12 +410,13 @@ func (c *worker) register(ctx context.Context, model *workload.Coflow, due coflo
 	if err != nil {
 		return 0, fmt.Errorf("registering: %w", err)
 	}
+	c.noteCall(&c.result.Register, due)
 	if now := clock.Now(); c.measuring(due) {
 		origin := coflow.Time(c.origin.Load())
-		c.result.Register.Add(now - due)
 		c.result.RegisterBySecond[(due-origin)/time.Second].Add(now - due)
 		c.note(func(r *workerResult) {
 			r.Calls = r.Calls + 1
+			r.Registrations++
 			r.LastRegistered = now - origin
 			if atHome {
 				r.AtHomes++

@@ -72,7 +72,8 @@ func controlLoadFlags(cmd *cobra.Command, o *controlbench.Options) {
 	f := cmd.Flags()
 	f.IntVar(&o.Coflows, "coflows", 3000, "coflows that are active on average")
 	f.Float64Var(&o.Churn, "churn", 1, "play this part of peak's arrivals, which are 1,300 a second for every 2,000 agents")
-	f.Func("transports", "the `transport` that the agents pretend to carry: streams (the default), or in-place, as connectors use", func(name string) error {
+	o.InPlace = true
+	f.Func("transports", "the `transport` that the agents pretend to carry: in-place (the default), as connectors use, or streams", func(name string) error {
 		o.InPlace = name == string(load.InPlace)
 		if !o.InPlace && name != string(load.Streams) {
 			return errors.New("choose streams or in-place")
