@@ -157,6 +157,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	}
 
 	a.ctx, a.stop = context.WithCancel(context.Background())
+	a.asked = make(chan struct{}, 1)
 	a.receipts = receipt.NewSigner(node.Trust.ReceiptSecret(), saved.Secrets)
 	a.directory = directory.New(saved.Directory, node.Hosts)
 	if o.Trace != nil {
@@ -186,6 +187,7 @@ func Start(node *config.Node[config.Host], o Options) (*Agent, error) {
 	a.acks.copy.Rewrite()
 	a.beforeStep, a.afterStep = a.introduceReaders, a.acks.stepped
 	a.startInPlace()
+	a.running.Go(a.stepWhenAsked)
 	a.running.Go(func() { a.alarm.Run(a.onAlarm) })
 	a.running.Go(func() { a.control.Run(a.ctx) })
 	a.Serve(a.links.handshakes.Listener(peers), a.links.accept)

@@ -14,7 +14,7 @@
 //
 // One mutex guards the core and everything that the core's callbacks touch. Each connection has one goroutine, which
 // reads frames and feeds them to the core between lock and unlock. Before that goroutine blocks, it calls stepAndUnlock,
-// which steps the core and writes whatever came of it. So a message crosses an agent with one wake-up.
+// which has the core stepped, and whatever came of it written. So a message crosses an agent with one wake-up.
 //
 // # Files
 //

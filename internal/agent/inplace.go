@@ -58,7 +58,7 @@ type Meter interface {
 // Locked is the agent as the holder of its lock may use it.
 type Locked Agent
 
-// WithLock calls f, which may then use Locked, and steps the core. It reports false if the agent has stopped.
+// WithLock calls f, which may then use Locked, and has the core stepped. It reports false if the agent has stopped.
 func (a *Agent) WithLock(f func()) bool {
 	a.lock()
 	defer a.stepAndUnlock()

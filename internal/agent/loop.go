@@ -1,7 +1,18 @@
 package agent
 
+// This file decides when the core is stepped.
+//
+// A step costs the same for one event as for fifty: it looks at both gates, sets the alarm, and writes to each peer that has
+// messages. So whoever feeds the core only asks for a step. With several threads that goroutine takes the step itself,
+// since handing it over would wake another thread. With one, a stepper takes it after all other goroutines that are ready
+// have had their turn. An idle agent thus answers at once, and a busy one does more in each step the busier it is.
+//
+// Invariant: a step follows every call of stepAndUnlock, and nobody who comes maxStepDelay later leaves it to another.
+// Lock order: loop.mu is taken before any connection's lock. Nothing is written to a socket under it.
+
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,12 +26,16 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/turnlock"
 )
 
+// maxStepDelay bounds how long a stream of events can put a step off. It is a fraction of what a gate's bucket makes up for.
+const maxStepDelay = 300 * time.Microsecond
+
 // A loop is the core with its lock, its timer and the goroutines that feed it. It is all that an agent's parts need to do so.
 type loop struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	alarm   *clock.Alarm
+	asked   chan struct{} // wakes the stepper
 
 	beforeStep func()
 	afterStep  func(now coflow.Time) (next coflow.Time)
@@ -31,6 +46,7 @@ type loop struct {
 	trace    trace.Sorter
 	now      coflow.Time // when lock was last called
 	alarmAt  coflow.Time
+	askedAt  coflow.Time // since when a step has been left to the stepper, or 0
 	steps    uint64
 	inPlace  InPlace  // nil until it has been restored
 	deferred []func() // calls into the core that came up while it was running
@@ -55,8 +71,38 @@ func (lp *loop) unlock() {
 	lp.mu.Unlock()
 }
 
-// stepAndUnlock steps the core, releases the lock, and writes out what has been queued.
+// stepAndUnlock releases the lock, and has the core stepped before the agent sleeps.
 func (lp *loop) stepAndUnlock() {
+	switch {
+	case lp.askedAt == 0 && runtime.GOMAXPROCS(0) == 1:
+		lp.askedAt = lp.now
+		lp.unlock()
+		clock.Wake(lp.asked)
+	case lp.askedAt != 0 && lp.now-lp.askedAt < maxStepDelay:
+		lp.unlock()
+	default:
+		lp.stepNowAndUnlock()
+	}
+}
+
+// stepWhenAsked is the stepper. It runs until the agent stops.
+func (lp *loop) stepWhenAsked() {
+	defer context.AfterFunc(lp.ctx, func() { clock.Wake(lp.asked) })()
+	for lp.ctx.Err() == nil {
+		<-lp.asked
+		runtime.Gosched()
+		lp.lock()
+		if lp.askedAt != 0 {
+			lp.stepNowAndUnlock()
+		} else {
+			lp.unlock()
+		}
+	}
+}
+
+// stepNowAndUnlock steps the core, releases the lock, and writes out what has been queued.
+func (lp *loop) stepNowAndUnlock() {
+	lp.askedAt = 0
 	if lp.ctx.Err() != nil {
 		lp.mu.Unlock()
 		return
