@@ -22,6 +22,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -147,6 +148,7 @@ func (r *router) connect(address string) (*rpc.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	sock.GoFirst(raw)
 	// When the connection is given up, the kernel must drop the requests that it still holds, and not deliver them late.
 	if tcp, is := raw.(*net.TCPConn); is {
 		_ = tcp.SetLinger(0)

@@ -24,6 +24,10 @@ import (
 // means that the peer has stopped reading.
 const maxLinkQueue = 64 << 20
 
+// A link's messages pass other packets in their host's queue, once it has sent no payload for payloadMemory. Sooner they could
+// overtake that payload, which TCP would take for a loss.
+const payloadMemory = 200 * time.Millisecond
+
 var (
 	errLinkFull     = errors.New("the peer has stopped reading")
 	errLinkReplaced = errors.New("a newer link replaced it")
@@ -41,6 +45,7 @@ type link struct {
 	queued     *turns.Turn     // while an attempt waits for a turn
 	begunAt    coflow.Time     // when the last dial or handshake began
 	upAt       coflow.Time     // when the handshake was done
+	payloadAt  coflow.Time     // when it last sent any
 	outlet     outbox.Outlet   // of conn
 	stripes
 	id     uint64 // drawn by the sender
@@ -100,6 +105,10 @@ func (p *peerLinks) transmit(l *link, m *wire.Message) (waiting int) {
 	if m.Kind == wire.Open {
 		p.owner.preventSecondDial(l, m)
 	}
+	if p.payload.Len() > 0 {
+		l.payloadAt = p.now
+	}
+	l.conn.GoFirst(p.now-l.payloadAt > payloadMemory)
 	way := p.route(l)
 	m.Protocol = l.protocol
 	p.frame = m.AppendFrame(p.frame[:0], &p.payload)

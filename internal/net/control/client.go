@@ -205,6 +205,7 @@ func (c *Client) serveConnection(ctx context.Context, address string) (accepted 
 		return false, err
 	}
 	detectBrokenPath(raw, agentKeepAlive, agentTimeout)
+	sock.GoFirst(raw)
 	s := &session{conn: tls.Client(sock.Direct(raw), c.config.TLS), wake: make(chan struct{}, 1), address: address}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()

@@ -64,6 +64,7 @@ type Conn struct {
 	lending *bufchain.Arena // nil unless the two ends share memory
 	written atomic.Int64    // bytes, ever, including the written part of an unfinished batch
 	dscp    atomic.Uint32   // as SetDSCP has left it
+	first   atomic.Bool     // as GoFirst has left it
 
 	mu       sync.Mutex
 	idle     sync.Cond // a batch has been written, or writing has become false

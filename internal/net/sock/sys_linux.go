@@ -97,6 +97,16 @@ func Unpaced(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// setPriority is only an improvement, so it ignores errors.
+func setPriority(fd uintptr, first bool) {
+	const interactive = 6 // TC_PRIO_INTERACTIVE, the highest that needs no privilege: the first band of pfifo_fast, prio and fq
+	priority := 0
+	if first {
+		priority = interactive
+	}
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, priority)
+}
+
 // cork makes a TCP socket hold back part-filled segments. It is only an improvement, so it ignores errors.
 func (c *Conn) cork(on bool) {
 	value := 0

@@ -74,6 +74,8 @@ func HungUp(net.Conn) bool { return false }
 // Unpaced does nothing here.
 func Unpaced(string, string, syscall.RawConn) error { return nil }
 
+func setPriority(uintptr, bool) {}
+
 func (*Conn) cork(bool) {}
 
 // ListenStandIn needs Linux's abstract sockets.

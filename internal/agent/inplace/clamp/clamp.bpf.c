@@ -158,6 +158,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 	enum purpose purpose = take_purpose(skb, agent, &number, &flags);
 	if (purpose == AS_IT_IS)
 		return NEXT_PROGRAM;
+	if (purpose == OWN_WINDOW || purpose == SIGNAL)
+		go_first(skb);
 	if (purpose == OWN_WINDOW)
 		return become_own_window(skb, link_header, number) ? measure_again(skb, agent) : DROP;
 	if (purpose && purpose != NAMED_SYN_ACK)
@@ -236,7 +238,10 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		__sync_fetch_and_and(&slot->held, ~HELD_ROOM);
 	slot->last_ack[INGRESS] = ack;
 	slot->last_window = bpf_ntohs(s.tcp.window);
-	if (slot->lanes.terms[EGRESS].dscp && s.end_seq != bpf_ntohl(s.tcp.seq)) // A bare ACK serves the other direction.
+	bool is_bare = s.end_seq == bpf_ntohl(s.tcp.seq); // Such an ACK serves the other direction.
+	if (is_limited(slot) && (is_bare || slot->lanes.terms[EGRESS].urgent & URGENT_RANK))
+		go_first(skb);
+	if (slot->lanes.terms[EGRESS].dscp && !is_bare)
 		set_dscp(skb, link_header, slot->lanes.terms[EGRESS].dscp);
 	return NEXT_PROGRAM;
 }

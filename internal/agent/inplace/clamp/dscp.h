@@ -1,10 +1,22 @@
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// Marking a packet for a switch's queues.
+// Marking a packet for the queues on its way: its own host's, and a switch's.
+//
+// Bulk bytes keep a link busy, and whatever queues behind them delays a small shuffle by as much for each trip. So signals, bare
+// ACKs and small coflows' bytes go first. All of those are bounded by the gates, so they cannot starve the host's other traffic.
 
 #pragma once
 
 #include "segment.h"
+
+#define PRIORITY_INTERACTIVE 6 // TC_PRIO_INTERACTIVE: the first band of pfifo_fast, prio and fq.
+
+// go_first keeps a priority that the program or the operator has chosen.
+static __always_inline void go_first(struct __sk_buff *skb)
+{
+	if (!skb->priority)
+		skb->priority = PRIORITY_INTERACTIVE;
+}
 
 // set_dscp leaves the bits for ECN as they are.
 __noinline int set_dscp(struct __sk_buff *skb, __u32 link_header, __u32 dscp)
