@@ -19,6 +19,7 @@ const (
 	minimumLasts = 100 * time.Millisecond
 	minimumPart  = 50
 	minimumDepth = 300 * time.Millisecond
+	soon         = 1500 * time.Microsecond
 	wakeUp       = 20 * time.Microsecond // from the kernel's call until its agent runs
 )
 
@@ -234,7 +235,8 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 			m.raise(s, stage, from)
 		}
 	}
-	if min(s.ready, to) > from && from-s.moved < segment && outranks(s.terms.Rank, b.Bar) {
+	canWait := !s.terms.Urgent && b.Due < m.local+soon
+	if min(s.ready, to) > from && from-s.moved < segment && !canWait && outranks(s.terms.Rank, b.Bar) {
 		m.wakeAgent(s)
 	}
 }

@@ -72,19 +72,7 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 	if t.Floor {
 		g.bucket.rate *= floorPortShare
 	}
-	// Frames last minFrameTime on a fast port. On a slow one they grow towards efficientFrame, large coflows' the most.
-	frameTime := min(max(t.Capacity.Time(efficientFrame/2), minFrameTime), 2*minFrameTime)
-	g.bucket.timerSlack = frameTime - minFrameTime
-	g.bucket.stretch = 0
-	if !t.Floor && t.Rules.Urgent(policy.Top) { // The floor is stricter, and some policies know no large coflows.
-		g.bucket.stretch = max(min(t.Capacity.Time(efficientFrame), 5*minFrameTime)-frameTime, 0)
-	}
-	g.frame = max(1, t.Capacity.Over(frameTime))
-	g.bulkFrame = g.frame + t.Capacity.Over(g.bucket.stretch)
-	if t.MaxFrame > 0 {
-		g.frame = min(g.frame, t.MaxFrame)
-		g.bulkFrame = min(g.bulkFrame, t.MaxFrame)
-	}
+	g.sizeFrames()
 	if !t.Rules.Promises() { // Such a policy has no allowances, and may have fewer queues.
 		for _, tenant := range g.tenants {
 			clear(tenant.ranksAs[:])
@@ -95,6 +83,28 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 			g.Place(now, c, 0, c.factor, 0)
 			g.rerank(c)
 		}
+	}
+}
+
+// sizeFrames fits the frames to the terms, and to whether the port has lanes.
+func (g *Gate) sizeFrames() {
+	t := g.terms
+	// Frames last minFrameTime on a fast port. On a slow one they grow towards efficientFrame, large coflows' the most.
+	frameTime := min(max(t.Capacity.Time(efficientFrame/2), minFrameTime), 2*minFrameTime)
+	g.bucket.timerSlack = frameTime - minFrameTime
+	g.bucket.stretch = 0
+	if !t.Floor && t.Rules.Urgent(policy.Top) { // The floor is stricter, and some policies know no large coflows.
+		efficient := efficientFrame
+		if g.hasHadLanes {
+			efficient, g.bucket.timerSlack = efficientLaneFrame, minFrameTime
+		}
+		g.bucket.stretch = max(min(t.Capacity.Time(efficient), 5*minFrameTime)-frameTime, 0)
+	}
+	g.frame = max(1, t.Capacity.Over(frameTime))
+	g.bulkFrame = g.frame + t.Capacity.Over(g.bucket.stretch)
+	if t.MaxFrame > 0 {
+		g.frame = min(g.frame, t.MaxFrame)
+		g.bulkFrame = min(g.bulkFrame, t.MaxFrame)
 	}
 }
 
@@ -118,6 +128,9 @@ func (g *Gate) Frame(f *Flow) coflow.Bytes {
 // Stretch is how much longer a large coflow's frame takes than it would on a fast port. Windows and timeouts that cover
 // a frame add it.
 func (g *Gate) Stretch() time.Duration { return g.bucket.timerSlack + g.bucket.stretch }
+
+// TimerSlack is how much later than the port's opening a timer is set for a large coflow.
+func (g *Gate) TimerSlack() time.Duration { return g.bucket.timerSlack }
 
 // First returns the flow with the lowest rank among those that have a need, or nil.
 func (g *Gate) First(need Need) *Flow {

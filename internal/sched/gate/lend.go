@@ -18,7 +18,10 @@ type Follower interface {
 // Follow makes a flow a lane's.
 func (g *Gate) Follow(f *Flow, follower Follower) {
 	f.follower = follower
-	g.hasHadLanes, g.windows.maxOverhead = true, maxLaneOverhead
+	if !g.hasHadLanes {
+		g.hasHadLanes, g.windows.maxOverhead = true, maxLaneOverhead
+		g.sizeFrames()
+	}
 	g.refresh(f)
 }
 

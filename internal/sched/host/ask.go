@@ -372,6 +372,16 @@ func (s *sendScheduler) creditDeadline(out *Outbound) coflow.Time {
 	return out.creditAt + creditHold + 2*s.gate.Stretch()
 }
 
+// timeoutAlarm is when to wake for the next deadline, if the port opens again at some time. A lane's credit comes with no step,
+// so most of its deadlines are void by the time they pass. They therefore wait for a step that is due anyway, unless the port
+// would stand idle meanwhile while other flows wait to ask.
+func (s *sendScheduler) timeoutAlarm(opens coflow.Time) coflow.Time {
+	if s.lanes.book.open == 0 || s.nextTimeout == coflow.Never || opens == coflow.Never && s.gate.First(gate.NeedAsk) != nil {
+		return s.nextTimeout
+	}
+	return s.nextTimeout + deadlineSlack
+}
+
 // expireDeadlines acts on the deadlines that have passed.
 func (s *sendScheduler) expireDeadlines(now coflow.Time) {
 	s.nextTimeout = coflow.Never

@@ -45,7 +45,7 @@ func (k *Kernel) lend(now, next coflow.Time) coflow.Time {
 		hadBar := b.Bar != lane.Last // The kernel may have gone by that until just now.
 		*b = k.budget(now, stage)
 		if hadBar || b.Bar != lane.Last {
-			next = min(next, now+k.terms.GateCapacity().Time(b.Frame[0])+lateStep)
+			next = min(next, now+k.terms.GateCapacity().Time(b.Frame[0])+k.egress.gate.TimerSlack()+lateStep)
 		}
 	}
 	for stage := range k.budgets {

@@ -226,7 +226,7 @@ func (s *Sender) step(now coflow.Time) coflow.Time {
 	}
 	clear(s.sched.toAsk)
 	s.sched.toAsk = s.sched.toAsk[:0]
-	return min(next, g.Tick(now), s.sched.nextTimeout, s.nextReopen, s.notices.Next(now))
+	return min(next, g.Tick(now), s.sched.timeoutAlarm(next), s.nextReopen, s.notices.Next(now))
 }
 
 // hear takes a message from a flow's receiver.

@@ -18,6 +18,8 @@ const (
 	flowWindow = 1500 * time.Microsecond
 	// askTimeout is how much longer than an RTT an ask may go unanswered before its sender turns to other flows.
 	askTimeout = 500 * time.Microsecond
+	// deadlineSlack is how long a sender's deadline may wait for another step, if nothing depends on it meanwhile.
+	deadlineSlack = 2 * time.Millisecond
 	// staleAsk is how long an ask may wait at a receiver before that assumes its sender to have turned to other flows.
 	staleAsk = 1500 * time.Microsecond
 	// creditWindow is how much credit a receiver has out.

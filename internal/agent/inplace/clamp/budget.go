@@ -31,6 +31,7 @@ func (k *Kernel) voidBudgets() {
 // Changed appends the numbers of the slots that have had news since the last call. The next budgets must allow for
 // all that those show.
 func (k *Kernel) Changed(numbers []uint32) []uint32 {
+	atomic.StoreUint64(&k.agent.StepsAt, 0)
 	if atomic.LoadUint32(&k.agent.Rung) != 0 {
 		atomic.StoreUint32(&k.agent.Rung, 0)
 	}
@@ -90,6 +91,7 @@ func (k *Kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget)
 		}
 	}
 	atomic.StoreUint64(&k.agent.LendsUntil, uint64(until))
+	atomic.StoreUint64(&k.agent.StepsAt, uint64(budgets[lane.Send].Due))
 }
 
 // LentUntil is when the budgets become void.

@@ -12,6 +12,7 @@
 
 #define PING_PERIOD (100 * MILLISECOND)
 #define CHEAP_COPY 16384 // A larger packet is copied for a signal only if a lane would otherwise stand still.
+#define SOON (3 * MILLISECOND / 2) // A large coflow wakes no agent whose next step is due within this time.
 #define FAR_BEHIND (1 << 28)
 
 // begin_lanes starts both lanes with nothing asked for or granted.
@@ -54,7 +55,7 @@ static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 se
 	return more > 0 && (4 * more >= unused || unused < segment);
 }
 
-enum outcome { RAISED = 1, NEEDS_AGENT = 2 };
+enum outcome { RAISED = 1, NEEDS_AGENT = 2, NEEDS_AGENT_SOON = 4 };
 
 // serve raises one limit as far as the stage before it allows, if the budget or the floor has the bytes.
 __noinline int serve(__u32 number, __u64 stage)
@@ -98,7 +99,8 @@ __noinline int serve(__u32 number, __u64 stage)
 	int n = spend(number, stage, limit, from, to);
 	from += n;
 	bool stands = after(earlier(ready, to), from) && since(from, moved) < segment;
-	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? NEEDS_AGENT : 0);
+	enum outcome waits = terms->urgent & URGENT_RANK ? NEEDS_AGENT : NEEDS_AGENT_SOON;
+	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? waits : 0);
 }
 
 static __always_inline __u32 both_epochs(struct lanes *l) { return epoch_of(l->credit) << 16 | epoch_of(l->their_want); }
@@ -158,6 +160,13 @@ __noinline int tell(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 	return !l->in_band;
 }
 
+// steps_soon must follow mark_changed. The agent clears steps_at before it looks, so its next step cannot miss the mark.
+static __always_inline bool steps_soon(struct agent *agent)
+{
+	__u64 at = FRESH(agent->steps_at);
+	return at && at < bpf_ktime_get_ns() + SOON;
+}
+
 // pump does all that a connection's lanes can do now, and reports whether it has raised the limit on sending.
 __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u32 flags, __u32 can_copy)
 {
@@ -177,7 +186,8 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 		sending |= minimum == MINIMUM_GRANTED ? RAISED : 0;
 	}
 	mark_changed(agent, number);
-	if (tell(skb, link_header, number, flags, can_copy) || (others | sending) & NEEDS_AGENT)
+	int needs = others | sending;
+	if (tell(skb, link_header, number, flags, can_copy) || needs & NEEDS_AGENT || (needs & NEEDS_AGENT_SOON && !steps_soon(agent)))
 		wake_agent(number, 0);
 	return sending & RAISED;
 }

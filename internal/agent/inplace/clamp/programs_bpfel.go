@@ -16,6 +16,7 @@ import (
 type bpfAgent struct {
 	_           structs.HostLayout
 	Budgets     [3]bpfBudget
+	StepsAt     uint64
 	LendsUntil  uint64
 	Expires     uint64
 	Floor       uint64

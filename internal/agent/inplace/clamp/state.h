@@ -170,6 +170,7 @@ struct endpoint {
 // This is what the agent and the kernel share besides the slots.
 struct agent {
 	struct budget budgets[STAGES];
+	__u64 steps_at;    // The agent looks again by this time, unless it is 0.
 	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
 	__u64 expires;     // and from this one the kernel pays the floor.
 	__u64 floor;       // The connections then share so many bytes a second, each way.
