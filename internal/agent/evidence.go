@@ -38,21 +38,30 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	if err != nil {
 		return t, err
 	}
-	if err := a.CheckMembership(); err != nil {
-		return t, err
-	}
-	if !t.OpensConnections() {
-		return t, errStreamsOnly
-	}
 	a.lock()
 	defer a.stepAndUnlock()
+	return t, a.holdChecked(t, take)
+}
+
+// Hold is the agent's, for a ticket that is known to be genuine.
+func (l *Locked) Hold(t coflow.Ticket) error {
+	return (*Agent)(l).holdChecked(t, (*host.Connections).Hold)
+}
+
+func (a *Agent) holdChecked(t coflow.Ticket, take func(*host.Connections, coflow.Time, coflow.Ticket) error) error {
+	if err := a.CheckMembership(); err != nil {
+		return err
+	}
+	if !t.OpensConnections() {
+		return errStreamsOnly
+	}
 	if err := a.checkTenant(t); err != nil {
-		return t, err
+		return err
 	}
 	if err := take(a.core.Connections, a.now, t); err != nil {
-		return t, &stream.Error{Cause: causeOf(err), Text: err.Error()}
+		return &stream.Error{Cause: causeOf(err), Text: err.Error()}
 	}
-	return t, nil
+	return nil
 }
 
 // Release undoes Hold.

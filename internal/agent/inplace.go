@@ -69,13 +69,6 @@ func (a *Agent) WithLock(f func()) bool {
 	return true
 }
 
-// BeginInPlace says that a program may write to a connection in place.
-func (a *Agent) BeginInPlace(counted *host.Connection) {
-	a.lock()
-	defer a.stepAndUnlock()
-	a.core.Connections.BeginAloud(a.now, counted)
-}
-
 // Core is the agent's core.
 func (l *Locked) Core() *host.Host { return l.core }
 

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current, except for [why the links overflowed](signals-charged-as-data.md)
+Status: current, except for [why the links overflowed](signals-charged-as-data.md) and [how a claim is answered](a-claim-is-a-label.md)
 
 All figures are emulated, with `bench run --scale 250 --links 1 --headroom 0.03 --transports in-place`, on virtual machines with AMD EPYC cores whose hosts had other tenants.
 Most are single runs, and the same build varied by a tenth or more. A *fold* is `crowded` on 32 hosts mapped onto 4 to 7, with its arrivals slowed so that each host has as many flows.

@@ -8,42 +8,67 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // This file has the other host's side of a claim: an agent learns of it from the header of a flow.
 
-// Offered implements agent.InPlace. A ticket's signature is checked without the agent's lock.
+// longestOffers is how long a step may have lasted for a further offer to be taken in it. Each may cost the check of a signature.
+const longestOffers = time.Millisecond
+
+// Offered implements agent.InPlace. It answers in the same step if it can, and else checks the ticket without the agent's lock.
 func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
+	o := offer{key: key, from: from}
+	o.header, o.malformed = decodeHeader([]byte(text))
+	if isClosed(s.running) && clock.Now() < s.locked.Now()+longestOffers {
+		s.checkTicket(&o)
+		s.answerOffer(o)
+		return
+	}
 	s.offers.Go(func() {
-		h, malformed := decodeHeader([]byte(text))
-		if h.Ours && !h.Established && !h.Reserved && !key.Coflow.Standing() && !s.awaitPrograms() {
+		if o.Ours && !o.Established && !o.Reserved && !o.Promised && !key.Coflow.Standing() && !s.awaitPrograms() {
 			s.agent.WithLock(func() { s.locked.Refuse(key, refusalMark+obstruction{s.node.Self.Name, errLoading}.Error()) })
 			return
 		}
 		<-s.running
-		ticket, badTicket := h.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
-		if badTicket == nil && ticket.Coflow != key.Coflow {
-			badTicket = errors.New("the ticket is for another coflow")
-		}
-		s.agent.WithLock(func() {
-			err := errors.Join(s.unavailable, malformed)
-			if malformed == nil && !h.Ours && !key.Coflow.Standing() && h.Judge != s.identity {
-				err = fmt.Errorf("%s %w", s.node.Self.Name, errForgotten)
-			}
-			if s.unavailable != nil && s.node.EncryptPayload { // This host can reset nothing itself.
-				err = errors.Join(s.refuseClearText(), err)
-			}
-			if err == nil && s.locked.IsOffered(key) {
-				err = s.accept(key, from, h, ticket, badTicket)
-			}
-			if fate := s.cutOff[claimName{h.Tuple.Mirror(), h.Serial, from}]; err != nil && fate != nil {
-				err = fmt.Errorf("%w; %w", err, fate)
-			}
-			if err != nil {
-				s.locked.Refuse(key, refusalMark+err.Error())
-			}
-		})
+		s.checkTicket(&o)
+		s.agent.WithLock(func() { s.answerOffer(o) })
 	})
+}
+
+// An offer is a flow that the other host has opened.
+type offer struct {
+	key  coflow.FlowKey
+	from coflow.Host
+	header
+	ticket               coflow.Ticket
+	malformed, badTicket error
+}
+
+func (s *Service) checkTicket(o *offer) {
+	o.ticket, o.badTicket = o.read(func(text string) (coflow.Ticket, error) { return s.node.Trust.CheckTicket(text, time.Now()) })
+	if o.badTicket == nil && o.ticket.Coflow != o.key.Coflow {
+		o.badTicket = errors.New("the ticket is for another coflow")
+	}
+}
+
+func (s *Service) answerOffer(o offer) {
+	err := errors.Join(s.unavailable, o.malformed)
+	if o.malformed == nil && !o.Ours && !o.key.Coflow.Standing() && o.Judge != s.identity {
+		err = fmt.Errorf("%s %w", s.node.Self.Name, errForgotten)
+	}
+	if s.unavailable != nil && s.node.EncryptPayload { // This host can reset nothing itself.
+		err = errors.Join(s.refuseClearText(), err)
+	}
+	if err == nil && s.locked.IsOffered(o.key) {
+		err = s.accept(o.key, o.from, o.header, o.ticket, o.badTicket)
+	}
+	if fate := s.cutOff[claimName{o.Tuple.Mirror(), o.Serial, o.from}]; err != nil && fate != nil {
+		err = fmt.Errorf("%w; %w", err, fate)
+	}
+	if err != nil {
+		s.locked.Refuse(o.key, refusalMark+err.Error())
+	}
 }
 
 var errLoading = errors.New("its kernel is still loading the programs; use a tunnel")
@@ -107,16 +132,17 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 
 // acceptClaim takes in a claim of which this host has no record.
 func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticket) (*claim, error) {
-	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours, Judge: h.Judge}
+	t := claimTerms{membership: h.membership, Serial: h.Serial, Peer: from, Ours: !h.Ours, Judge: h.Judge, Promised: h.Promised, Label: h.Label}
 	t.NeedsWitness = h.Reserved && !deaths.ShutInOrder(c.Namespace(), c.Local, c.Tuple.Peer)
 	if outer := h.Tuple.Mirror(); outer != c.Tuple {
 		t.Outer = outer
 	}
-	isNew := h.Ours && !h.Closed && h.Serial > c.serial
+	isNew := h.Ours && (!h.Closed || h.Promised && !h.Established) && h.Serial > c.serial
 	if cl := c.current(); isNew && cl != nil && cl.Ours {
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
 	}
 	if isNew {
+		defer c.takeLabel(h.Label)
 		return c.begin(t, ticket)
 	}
 	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.

@@ -60,6 +60,9 @@ type claimTerms struct {
 	User   uint32
 	Judge  uint64 // This is the Identity of the kernel on the host where the claim was made.
 
+	Promised bool        `json:",omitempty"` // See early.go.
+	Label    clamp.Label `json:",omitempty"` // The judge's signals had this one when the claim began.
+
 	NeedsWitness bool `json:",omitempty"` // The end of the outbound stream counts only if the claim sees its program make it.
 }
 
@@ -89,6 +92,7 @@ type claim struct {
 	// endedThere says that the other host has heard of the coflow's end. If that was a failure, it has reset its own socket.
 	endedThere bool
 	withdrawn  bool // See withdraw.
+	isCrowded  bool // It was taken only because it was promised.
 	// awaitsReset says that its coflow was cut short. TCP sends what has been granted until the reset, so the claim counts on till then.
 	awaitsReset bool
 
@@ -104,8 +108,9 @@ type claim struct {
 	sender        *sender
 	receiver      *receiver
 
-	beganAt   coflow.Time // This lies ahead while a new connection waits for its turn.
-	inquireAt coflow.Time
+	beganAt       coflow.Time // This lies ahead while a new connection waits for its turn.
+	establishedAt coflow.Time // This is 0 if an earlier agent saw that.
+	inquireAt     coflow.Time
 
 	answered chan struct{} // The channel is closed once the other agent has accepted or refused.
 	refusal  error
@@ -120,6 +125,7 @@ type Request struct {
 	Tuple  clamp.Tuple
 	Outer  clamp.Tuple // See clamp.Server.
 	Peer   coflow.Host
+	Host   string // This is how the program has named that, if it has.
 	User   uint32
 }
 
@@ -153,7 +159,10 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 	}
 	err = s.awaitAnswer(ctx, cl)
 	if err == nil { // Until now a reboot could lose nothing of the claim's.
-		s.agent.BeginInPlace(cl.counted)
+		s.agent.WithLock(func() {
+			s.locked.Core().Connections.BeginAloud(s.locked.Now(), cl.counted)
+			s.noteWelcome(r, cl)
+		})
 	}
 	return err
 }
@@ -220,20 +229,22 @@ func (c *connection) nextSerial() uint64 { return max(c.serial+1, uint64(time.No
 // Release closes a connection's claim, if it has one. The connection runs on as one that was never claimed, but the
 // bytes that were written before must still be read.
 func (s *Service) Release(t clamp.Tuple, user uint32) error {
-	return s.withLock(func() error {
-		c := s.byTuple[t]
-		if c == nil || c.current() != nil && c.current().isUnclaimed() {
-			return nil
-		}
-		if slices.ContainsFunc(c.claims, func(cl *claim) bool { return !cl.closed && !cl.isOf(user) }) {
-			return fmt.Errorf("%w: user %d has not claimed it", ErrNotOwner, user)
-		}
-		for _, cl := range c.claims {
-			cl.close()
-		}
-		c.update()
+	return s.withLock(func() error { return s.release(t, user) })
+}
+
+func (s *Service) release(t clamp.Tuple, user uint32) error {
+	c := s.byTuple[t]
+	if c == nil || c.current() != nil && c.current().isUnclaimed() {
 		return nil
-	})
+	}
+	if slices.ContainsFunc(c.claims, func(cl *claim) bool { return !cl.closed && !cl.isOf(user) }) {
+		return fmt.Errorf("%w: user %d has not claimed it", ErrNotOwner, user)
+	}
+	for _, cl := range c.claims {
+		cl.close()
+	}
+	c.update()
+	return nil
 }
 
 // Releaser returns a function that closes the claim which a user has on a connection now, and never a later one.
@@ -269,7 +280,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
-	cl.Outbound = c.nextRuler()
+	cl.Outbound = c.nextRuler(t)
 	s.index(cl)
 	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {
@@ -298,10 +309,16 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if !ticket.Coflow.Standing() && !core.Counts.HasRoom(ticket.Tenant) {
 		return nil, fmt.Errorf("%w: %s has too many of the tenant's to report; try again in a moment", ErrFull, c.service.node.Self.Name)
 	}
-	if !ticket.Coflow.Standing() && !t.Reserved && core.IsOvercrowded(ticket) { // The others' programs would get a reset.
+	isCrowded := !ticket.Coflow.Standing() && !t.Reserved && core.IsOvercrowded(ticket)
+	if isCrowded && (t.Ours || !t.Promised) { // The others' programs would get a reset.
 		return nil, obstruction{c.service.node.Self.Name, errOvercrowded}
 	}
 	c.bill()
+	if t.Ours && t.Promised {
+		t.Label = c.relabel()
+	} else if t.Ours {
+		t.Label = c.Label()
+	}
 	// A claim's bytes must not wait behind those of a lower queue, so it takes those along.
 	if old := c.current(); old != nil && old.isUnclaimed() {
 		old.abort(nil)
@@ -312,7 +329,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	cl.closed = false
+	cl.closed, cl.isCrowded = false, isCrowded
 	cl.Established = !t.Ours
 	cl.Mark = core.Counts.NewNumber(c.service.locked.Now(), ticket)
 	err = cl.save()
@@ -427,6 +444,9 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	c.notePeersFate(why)
+	if cl.Ours && !cl.Established && !cl.isUnclaimed() {
+		cl.noteRefusal(why)
+	}
 	if errors.Is(why, errLoss) && !c.State().Has(clamp.Gone) { // The other socket has ended, and its reset may never come.
 		c.mustReset = true
 	}
@@ -436,13 +456,13 @@ func (cl *claim) abort(why error) {
 		cl.failure = cmp.Or(cl.failure, why, ErrCutShort)
 	case inForce && !cl.isUnclaimed() && (c.service.locked.IsRevoked(cl.ticket) || errors.Is(why, errEncrypts)): // It would otherwise run free.
 		c.mustReset = true
-	case inForce && why != nil && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
+	case inForce && why != nil && !c.mustReset && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
 		c.reportEscape(why)
 	}
 	if why == nil {
 		why = ErrBroken
 	}
-	if cl.Ours && cl.Established || errors.Is(why, errForgotten) {
+	if cl.Ours && cl.hasTakenHold() || errors.Is(why, errForgotten) {
 		cl.reportAbort(why)
 	}
 	if _, refused := errors.AsType[refusal](why); refused && cl.Established {
@@ -514,7 +534,7 @@ func (cl *claim) inquire(now coflow.Time) {
 // that this one has closed its socket, and may still write bytes that would be lost. Only a seal can say that they do not matter.
 func (cl *claim) awaitsLateAnswer() bool {
 	locked := cl.conn.service.locked
-	return cl.Ours && cl.Established && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().Connections.ForgivesLosses(locked.Now(), cl.ticket)
+	return cl.Ours && cl.hasTakenHold() && cl.isJudged() && cl.conn.State().Has(clamp.Gone) && !locked.Core().Connections.ForgivesLosses(locked.Now(), cl.ticket)
 }
 
 func (cl *claim) holdsWindow() bool {

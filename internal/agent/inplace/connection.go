@@ -35,14 +35,16 @@ type connection struct {
 	recovery     recovery
 	schedule     schedule
 
-	heldUntil  coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
-	refreshAt  coflow.Time
-	destroyAt  coflow.Time // This is 0 until the first reset.
-	mustReset  bool        // The coflow has ended badly, its ticket is revoked, its peer is lost, or the tenant has too many connections.
-	isHalfOpen bool        // The other agent says that its socket is lost. Nothing more is sent, since no port has room for it.
-	hadAbort   bool        // One of its claims was aborted.
-	escaped    bool        // The connection has been counted as an escape.
-	obstructed bool        // The kernel had let it go at the last update.
+	heldUntil   coflow.Time // On a listed port another claim follows each one, and the window must not open in between.
+	labelSeenAt coflow.Time // This is 0 unless a label waits for its claim.
+	refreshAt   coflow.Time
+	destroyAt   coflow.Time // This is 0 until the first reset.
+	mustReset   bool        // The coflow has ended badly, its ticket is revoked, its peer is lost, or the tenant has too many connections.
+	isHalfOpen  bool        // The other agent says that its socket is lost. Nothing more is sent, since no port has room for it.
+	hadAbort    bool        // One of its claims was aborted.
+	wasKept     bool        // Its slot has had claims before.
+	escaped     bool        // The connection has been counted as an escape.
+	obstructed  bool        // The kernel had let it go at the last update.
 
 	pendingInjections injection
 }
@@ -58,7 +60,7 @@ func (c *connection) current() *claim {
 // isSettled reports whether the connection has just one claim, which both agents hold and which is not about to end.
 func (c *connection) isSettled() bool {
 	cl := c.current()
-	return len(c.claims) == 1 && cl != nil && cl.receiver != nil && !cl.awaitsReader() && c.floor == nil &&
+	return len(c.claims) == 1 && cl != nil && cl.receiver != nil && !cl.awaitsReader() && c.floor == nil && !c.awaitsClaim() &&
 		(cl.sender == nil || cl.sender.stage != draining && cl.sender.flow != nil)
 }
 
@@ -86,7 +88,7 @@ func (c *connection) reconcile() {
 		cl.loseIfReset(st)
 		cl.doubtIfUrgent(st)
 		switch {
-		case (isBroken(st) || c.isLost(st)) && !(cl.isJudged() && cl.Established) && !cl.withdrawn:
+		case (isBroken(st) || c.isLost(st)) && !(cl.isJudged() && cl.hasTakenHold()) && !cl.withdrawn:
 			cl.abort(ErrBroken)
 		case st.Has(clamp.Gone):
 			cl.close()
@@ -176,7 +178,7 @@ func (c *connection) voidStrayGrants(st clamp.State) {
 
 // isKeptShut reports whether the connection must not run free although it has no claim.
 func (c *connection) isKeptShut() bool {
-	return c.mustReset || c.isHalfOpen || c.AwaitsPeer() || c.service.locked.Now() < c.heldUntil
+	return c.mustReset || c.isHalfOpen || c.AwaitsPeer() || c.awaitsClaim() || c.service.locked.Now() < c.heldUntil
 }
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.
@@ -197,6 +199,10 @@ func (c *connection) setMode() {
 		c.StopAt(c.State().Sent)
 	}
 	c.SetMode(mode)
+	if mode == clamp.Watched && c.awaitsClaim() { // Its label has come just now, and the kernel may have seen the old mode.
+		c.setMode()
+		return
+	}
 	if was == clamp.Watched { // This cannot wait in the injector's queue, since the program writes as soon as its claim is answered.
 		c.Prompt(clamp.Prompting{Narrow: true, Silent: true})
 	}
@@ -226,6 +232,7 @@ func (c *connection) check() {
 	}
 	for _, cl := range c.claims {
 		cl.inquire(now)
+		cl.checkPromise(now)
 		if cl.receiver != nil {
 			cl.receiver.noteReads(now)
 			cl.receiver.checkArrival(now)
@@ -235,7 +242,7 @@ func (c *connection) check() {
 			cl.receiver.checkSocket()
 		}
 	}
-	st := c.State()
+	st, isLabelOverdue := c.State(), c.checkLabel()
 	if c.isHalfOpen && st.Written.Since(st.Acked) > 0 { // The other kernel would answer these bytes so, if they could reach it.
 		c.mustReset = true
 	}
@@ -248,7 +255,7 @@ func (c *connection) check() {
 			c.inject(destroySocket)
 		}
 		return
-	case st.Has(clamp.Gone) || len(c.claims) == 0:
+	case st.Has(clamp.Gone) || len(c.claims) == 0 && !isLabelOverdue:
 		c.leaveFloor()
 		return
 	}

@@ -26,9 +26,13 @@ func (cl *claim) sentOffset(seq clamp.Seq, st clamp.State) coflow.Bytes {
 }
 
 // nextRuler starts a new claim after the bytes that have left, and after those that an earlier claim has yet to send.
-func (c *connection) nextRuler() ruler {
+// The floor may have sent some of its own, if its label has come before it.
+func (c *connection) nextRuler(t claimTerms) ruler {
 	st := c.State()
 	start := clamp.Earlier(st.Sent, st.Written)
+	if label, written, isNew := c.NewLabel(); isNew && !t.Ours && label == t.Label {
+		start = clamp.Earlier(start, written)
+	}
 	for _, cl := range c.claims {
 		if cl.sender != nil && cl.closed {
 			start = start.Plus(int(max(cl.Size-cl.sentOffset(start, st), 0)))

@@ -35,7 +35,7 @@ func (cl *claim) doubtIfUrgent(st clamp.State) {
 
 // doubt keeps a judge's coflow from completing without the job's word. The claim goes on, and may yet show a loss.
 func (cl *claim) doubt(why string) {
-	if locked := cl.conn.service.locked; cl.Ours && cl.Established && cl.isJudged() && cl.doubted == nil {
+	if locked := cl.conn.service.locked; cl.Ours && cl.hasTakenHold() && cl.isJudged() && cl.doubted == nil {
 		cl.doubted = fmt.Errorf("%w: %s", ErrBroken, why)
 		locked.Core().Connections.Doubt(locked.Now(), cl.ticket, fmt.Sprintf("in place from %v: %s", cl.conn.Tuple, why))
 	}

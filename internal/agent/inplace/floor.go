@@ -23,14 +23,18 @@ type floorState struct {
 // keepFloor leaves the connection to the floor for as long as its other agent is absent, and keeps it moving there.
 func (c *connection) keepFloor(st clamp.State) {
 	locked := c.service.locked
-	cl := c.claims[len(c.claims)-1]
-	silence := locked.Core().Silence(locked.Now(), cl.Peer)
-	if absent := cl.isAnswered() && (silence > pausedAfter || !locked.Linked(cl.Peer)) || cl.isOverdue(); !absent {
-		if silence > heartbeat && st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 {
-			c.inject(pingPeer) // Its kernel may have taken over, and pays only when a packet passes.
+	var cl *claim // It is nil if only a label has come.
+	if len(c.claims) > 0 {
+		cl = c.claims[len(c.claims)-1]
+		silence := locked.Core().Silence(locked.Now(), cl.Peer)
+		absent := cl.isAnswered() && (silence > pausedAfter || !locked.Linked(cl.Peer)) || cl.isOverdue()
+		if !absent || cl.isUnknownThere() {
+			if silence > heartbeat && st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 {
+				c.inject(pingPeer) // Its kernel may have taken over, and pays only when a packet passes.
+			}
+			c.leaveFloor()
+			return
 		}
-		c.leaveFloor()
-		return
 	}
 	if c.floor == nil {
 		c.floor = &floorState{sent: st.Sent, received: st.Received}
@@ -38,7 +42,7 @@ func (c *connection) keepFloor(st clamp.State) {
 		c.service.stats.AtFloor++
 	}
 	f, in := c.floor, c.Lane(coflow.Ingress)
-	if st.Sent != f.sent || st.Received != f.received {
+	if cl != nil && (st.Sent != f.sent || st.Received != f.received) {
 		f.sent, f.received = st.Sent, st.Received
 		locked.Core().Coflows.MovedAtFloor(locked.Now(), cl.ticket)
 	}

@@ -40,6 +40,9 @@ type fixedHeader struct {
 	Awaits bool // The sending host expects a flow in return.
 	// Established says that the receiving host has taken the claim up before.
 	Established bool
+	Promised    bool          // See early.go.
+	Crowded     bool          // The sending host would have refused the claim if it had not been promised.
+	Label       clamp.Label   // This is the claim's if it is the sending host's, and else that host's last.
 	Ruler       ruler         // This measures the bytes that the sending host sends.
 	Mark        coflow.FlowID // This is the number of their mark.
 	From        coflow.Bytes  // The flow begins at this offset in them.

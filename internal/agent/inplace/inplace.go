@@ -13,6 +13,7 @@
 // connections run at the floor, so a restart breaks nothing.
 //
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
+//	early.go, label.go                 a claim that is answered before the other host has it
 //	reservation.go                     a claim that comes before its connection
 //	header.go                          what a flow tells the other host of its claim
 //	doubts.go                          ends that lose no written byte, and yet prove nothing
@@ -34,7 +35,7 @@
 //	unscheduled.go                     how much of the host's traffic is not scheduled
 //	probe.go                           the server for other hosts' doctors
 //
-// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/what-a-claim-costs.md,
+// The reasons are in journal/decisions/in-place.md, journal/decisions/in-band.md, journal/decisions/a-claim-is-a-label.md,
 // journal/decisions/no-way-around.md, journal/decisions/pods.md, journal/decisions/a-shorter-ending.md and
 // journal/decisions/promises-in-place.md.
 package inplace
@@ -90,6 +91,7 @@ type Service struct {
 	byTuple      map[clamp.Tuple]*connection // This map holds the newest connection with those addresses.
 	byNumber     map[uint32]*connection
 	kept         keptSlots
+	welcomes     welcomes
 	byCoflow     map[coflow.ID]map[*claim]struct{}
 	byName       map[claimName]*claim
 	claims       map[coflow.Tenant]int
@@ -157,6 +159,7 @@ func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 		claims:       map[coflow.Tenant]int{},
 		reservations: map[clamp.Tuple]*Reservation{},
 		billing:      billing{due: map[coflow.Source]coflow.Bytes{}},
+		welcomes:     welcomes{map[route]welcome{}, map[coflow.Host]coflow.Time{}},
 		running:      make(chan struct{}),
 		adopted:      make(chan struct{}, 1),
 		loaded:       make(chan struct{}),
@@ -351,7 +354,8 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 		return nil, err
 	}
 	conn := s.kept.take(t)
-	if conn == nil {
+	wasKept := conn != nil
+	if !wasKept {
 		conn, err = s.kernel.Adopt(t)
 	}
 	switch {
@@ -366,7 +370,9 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 	}
 	s.renewHeartbeat()
 	clock.Wake(s.adopted)
-	return s.watch(conn), nil
+	c = s.watch(conn)
+	c.wasKept = wasKept
+	return c, nil
 }
 
 func (s *Service) watch(conn *clamp.Conn) *connection {
@@ -403,7 +409,7 @@ func (s *Service) forget(c *connection) {
 	deliver(c.Conn, c.pendingInjections&^destroySocket) // TCP must learn that it is free.
 	c.pendingInjections = 0
 	if c.mayKeepSlot() {
-		s.kept.keep(s.locked.Now(), c.Conn)
+		s.kept.keep(c.Conn)
 	} else {
 		c.Free()
 	}
@@ -459,6 +465,7 @@ type Stats struct {
 	Enabled       bool
 	Connections   int
 	Unclaimed     uint64 // So many have been scheduled with no claim.
+	Promised      uint64 // So many claims have been answered early.
 	Sweeps        uint64
 	Visits        uint64 // Sweeps have looked at a connection so many times.
 	AtFloor       int    // So many connections lack their other agent.

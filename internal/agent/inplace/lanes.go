@@ -167,7 +167,7 @@ func (s *Service) Collect() {
 	if s.billing.isOpen {
 		defer s.commitBills()
 	}
-	if s.wheel.sweep == 0 || len(s.byNumber) == 0 && !s.kernel.HasRung() {
+	if s.wheel.sweep == 0 || len(s.byNumber) == 0 && s.kept.isEmpty() && !s.kernel.HasRung() {
 		return
 	}
 	s.collectedAt = s.locked.Now()
@@ -179,6 +179,7 @@ func (s *Service) Collect() {
 		if conn := s.kernel.Find(number); conn != nil {
 			s.watch(conn)
 		}
+		s.noticeKept(number)
 		if c := s.byNumber[number]; c != nil {
 			c.noticeChange()
 		}

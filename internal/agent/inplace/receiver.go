@@ -67,11 +67,15 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		r.in.BeganElsewhere()
 	}
 	r.Announced()
+	if h.Crowded {
+		s.welcomes.refusedAt[cl.Peer] = s.locked.Now()
+	}
 	if !cl.isOvertaken() && cl.conn.Pair(h.Key) {
+		cl.conn.takeLabel(h.Label)                        // The other host has a new slot, or this one has.
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
 	if !cl.Established && cl.refusal == nil {
-		cl.Established = true
+		cl.Established, cl.establishedAt = true, s.locked.Now()
 		if cl.isJudged() {
 			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 		}

@@ -107,7 +107,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		old.close()
 	}
 	ticket, err := saved.read(trust.ReadTicket)
-	if saved.Ours && !saved.Established && !ticket.Coflow.Standing() { // Its program was never told yes, and may claim again.
+	if saved.Ours && !saved.Established && !saved.Promised && !ticket.Coflow.Standing() { // Its program was never told yes, and may claim again.
 		c.doubtBill()
 		c.service.commitBills()
 		c.service.kernel.DeleteNote(key)
@@ -142,6 +142,9 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		cl.closed = false
 		cl.start()
 		c.mustReset = c.mustReset || c.service.checkClearText(cl.membership, c.Tuple) != nil // The setting is newer than the claim.
+	}
+	if label, _, isNew := c.NewLabel(); isNew && !cl.Ours && label == cl.Label {
+		c.TakeLabel(label)
 	}
 	c.serial = max(c.serial, cl.Serial)
 	c.mode = clamp.Sending

@@ -58,7 +58,7 @@ func (s *sender) drain() {
 		s.claim.conn.SetOwner(0) // No signal may name a byte that is written after this look.
 		st := s.claim.conn.State()
 		s.stage = draining
-		s.claim.Size = max(s.claim.sentOffset(st.Written, st), 0)
+		s.claim.Size = max(s.claim.sentOffset(s.claim.beforeLabel(st.Written), st), 0)
 		s.claim.noteEndOfWrites(st)
 	}
 }
@@ -131,7 +131,7 @@ func (s *sender) sent(st clamp.State) coflow.Bytes {
 
 // ownUpTo is how many of the claim's bytes come before a sequence number.
 func (s *sender) ownUpTo(seq clamp.Seq, st clamp.State) coflow.Bytes {
-	own := s.claim.sentOffset(seq, st)
+	own := s.claim.sentOffset(s.claim.beforeLabel(seq), st)
 	if s.stage != open {
 		own = min(own, s.claim.Size)
 	}
@@ -165,7 +165,11 @@ func (s *sender) open(st clamp.State) {
 		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
+		Promised: cl.Promised, Label: cl.conn.Label(), Crowded: cl.isCrowded,
 	}}
+	if cl.Ours {
+		h.Label = cl.Label
+	}
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
 	}
@@ -242,6 +246,8 @@ func (s *sender) failed(err error) {
 		// The claim stays until this host hears how the coflow ended, which decides whether the connection is reset.
 	case !cl.isAnswered() && !cl.Reserved, errors.Is(err, host.ErrCoflowEnded):
 		cl.abort(err)
+	case cl.isUnknownThere() && errors.Is(err, host.ErrPeerLost):
+		cl.abort(err)
 	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged() || cl.coflowState().Finished()): // Else the judge may yet come back and ask.
 		cl.abort(err)
 	case cl.Reserved && !cl.closed && errors.Is(err, host.ErrPeerLost): // As in a tunnel. Its program would wait for a dead host for ever.
@@ -262,7 +268,8 @@ func (cl *claim) mayPrecedeHandshake() bool {
 	if cl.Reserved {
 		patience = socketTimeout
 	}
-	return cl.Ours && !cl.closed && !cl.isAnswered() && cl.conn.service.locked.Now() < cl.beganAt+patience
+	awaitsAnswer := !cl.closed && !cl.isAnswered() || cl.isOnlyPromised() && !cl.conn.State().Has(clamp.Gone)
+	return cl.Ours && awaitsAnswer && cl.conn.service.locked.Now() < cl.beganAt+patience
 }
 
 func (s *sender) abort(why error) {

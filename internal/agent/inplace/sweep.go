@@ -78,7 +78,6 @@ func (s *Service) sweep() {
 		}
 	}
 	s.renewHeartbeat()
-	s.kept.expire(s.locked.Now())
 	for _, c := range s.wheel.advanceTo(s.locked.Now()) {
 		c.visit()
 	}

@@ -165,7 +165,7 @@ func (c *connection) followTenant() {
 }
 
 func (cl *claim) isOverdue() bool {
-	return cl.isUnclaimed() && !cl.isAnswered() && cl.conn.service.locked.Now() >= cl.beganAt+overdueAfter
+	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && cl.conn.service.locked.Now() >= cl.beganAt+overdueAfter
 }
 
 // failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.

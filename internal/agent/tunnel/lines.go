@@ -20,13 +20,30 @@ type lineWriter struct {
 }
 
 func (w *lineWriter) send(value any) error {
-	w.mu.Lock()
-	err := json.NewEncoder(&w.waiting).Encode(value)
-	w.mu.Unlock()
-	if err != nil {
+	if err := w.add(value); err != nil {
 		return err
 	}
 	runtime.Gosched()
+	return w.flush()
+}
+
+// sendAtOnce is send for a caller that has all the values that are ready.
+func sendAtOnce[T any](w *lineWriter, values ...T) error {
+	for _, value := range values {
+		if err := w.add(value); err != nil {
+			return err
+		}
+	}
+	return w.flush()
+}
+
+func (w *lineWriter) add(value any) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return json.NewEncoder(&w.waiting).Encode(value)
+}
+
+func (w *lineWriter) flush() error {
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	if lines := w.take(); len(lines) > 0 && w.failure == nil {

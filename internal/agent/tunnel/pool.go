@@ -33,6 +33,7 @@ type pool struct {
 	life     context.Context
 	serving  sync.WaitGroup
 	events   lineWriter
+	batch    claimBatch
 	claiming chan struct{} // has an element for each claim that is being made
 	hungUp   atomic.Bool
 
@@ -102,10 +103,12 @@ func (p *pool) serve(orders io.Reader) {
 }
 
 func (p *pool) applyAll(orders io.Reader) error {
-	lines := bufio.NewScanner(orders)
+	lines := bufio.NewScanner(batchingReader{orders, p})
+	defer p.applyBatch()
 	lines.Buffer(nil, MaxRequest)
 	for n := 1; lines.Scan(); n++ {
 		if n%ordersPerTurn == 0 {
+			p.applyBatch()
 			runtime.Gosched()
 		}
 		if p.hungUp.Load() && !mayOutliveHangUp(lines.Bytes()) {
@@ -116,9 +119,7 @@ func (p *pool) applyAll(orders io.Reader) error {
 		if err == nil {
 			err = p.apply(o)
 		}
-		if err != nil {
-			p.notify(Event{Kind: Broken, ID: o.ID, Error: *WithCode(err)})
-		}
+		p.refuse(o, err)
 	}
 	return lines.Err()
 }
@@ -174,13 +175,13 @@ func (p *pool) apply(o Order) error {
 	p.mu.Lock()
 	m := p.members[o.ID]
 	p.mu.Unlock()
+	if (o.Op == OpClaim || o.Op == OpRelease) && m == nil && o.Local.IsValid() && o.Remote.IsValid() {
+		return p.gather(o)
+	}
+	p.applyBatch()
 	switch {
 	case o.Op == OpOpen && m == nil && o.ID != 0:
 		return p.open(o)
-	case o.Op == OpClaim && m == nil && o.Local.IsValid() && o.Remote.IsValid():
-		return p.claimSoon(o)
-	case o.Op == OpRelease && m == nil && o.Local.IsValid() && o.Remote.IsValid():
-		return p.releaseClaim(o)
 	case o.Op != OpMove && o.Op != OpPark && o.Op != OpClose:
 		refusal := &Error{BadRequest, fmt.Sprintf("cannot %.20q connection %d: open a new id above 0, and then move, park or close it", o.Op, o.ID)}
 		if m == nil {
@@ -217,40 +218,6 @@ func (p *pool) admit(o Order) (coflow.Ticket, *budget.Claim, error) {
 	}
 	owed := new(p.answers.Claim(ticket.Tenant))
 	return ticket, owed, owed.Await(p.admitting, 1)
-}
-
-func (p *pool) claimSoon(o Order) error {
-	if err := p.inPlace.Unavailable(); err != nil {
-		return withClaimCode(err)
-	}
-	claim := Claim{Ticket: o.Ticket, Local: o.Local, Remote: o.Remote, Host: o.Host}
-	_, owed, err := p.admit(o)
-	if err != nil && p.admitting.Err() == nil && p.inPlace.CheckPod(claim.tuple(), p.owner.Pod) == nil { // The owner will hear of the refusal, and take the connection for unclaimed.
-		p.inPlace.Releaser(claim.tuple(), p.owner.User)()
-	}
-	if err != nil {
-		return err
-	}
-	p.serving.Go(func() {
-		defer owed.Release()
-		p.claiming <- struct{}{}
-		err := p.Claim(p.life, claim, p.owner)
-		<-p.claiming
-		event := Event{Kind: Claimed, ID: o.ID}
-		if err != nil {
-			event = Event{Kind: Broken, ID: o.ID, Error: *WithCode(err)}
-		}
-		p.notify(event)
-	})
-	return nil
-}
-
-func (p *pool) releaseClaim(o Order) error {
-	err := p.Release(p.life, Claim{Local: o.Local, Remote: o.Remote}, p.owner)
-	if err == nil {
-		p.notify(Event{Kind: Released, ID: o.ID})
-	}
-	return err
 }
 
 func (p *pool) open(o Order) error {

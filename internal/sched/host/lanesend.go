@@ -260,6 +260,13 @@ func (s *sendScheduler) returnStanding(now coflow.Time, out *Outbound) {
 	}
 }
 
+// ReturnUnwritten gives up a lane's asks, credit and grants for all but so many more bytes.
+func (s *Sender) ReturnUnwritten(now coflow.Time, out *Outbound, unsent coflow.Bytes) {
+	if out.usesLane() {
+		s.sched.returnBeyond(now, out, out.offset+unsent)
+	}
+}
+
 // ReleaseLane says that the flow will end with the bytes that are written now. Its receiver may then confirm it before FinishLane.
 func (s *Sender) ReleaseLane(now coflow.Time, out *Outbound) {
 	if out.usesLane() && !out.lane.released {

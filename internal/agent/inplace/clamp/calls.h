@@ -51,6 +51,8 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 		record_ack(slot, ack, ack + tp->snd_wnd);
 		if (is_new)
 			begin_lanes(slot, slot->sent, slot->peer_seq);
+		if (is_new)
+			slot->user = ((struct sock *)tp)->sk_uid.val;
 		if (is_new || slot->mss)
 			measure(slot, tp);
 		record_ready(slot);

@@ -263,7 +263,7 @@ func (c *Conn) LetsSend(s State) bool {
 	return next > 0 && l.Limits[lane.Send].Since(s.Sent) >= next
 }
 
-// User owns a connection that was Intercepted.
+// User owned the socket when its slot was taken.
 func (c *Conn) User() uint32 { return c.slot.User }
 
 // Namespace is the cookie of the socket's network namespace.

@@ -78,7 +78,7 @@ __noinline int serve(__u32 number, __u64 stage)
 		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
 			l->in_band = false;
 		__u32 to = ready + (agent->floor == UNHELD_FLOOR ? MOST_REACH : 0); // No port would count a standing grant.
-		if (receives && !l->in_band) {
+		if (receives && !l->in_band && slot->mode != WATCHED) {
 			to = moved + FAR_BEHIND;
 			l->alone_until = l->their_key ? now + ALONE_LINGER : 0;
 		} else if (stage == SEND && needs_no_credit(agent, slot, now)) {

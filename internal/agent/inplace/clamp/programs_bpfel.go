@@ -99,6 +99,12 @@ type bpfInterface struct {
 	Index     uint64
 }
 
+type bpfLabelFlag uint32
+
+const (
+	bpfLabelFlagLABEL_IS_NEW bpfLabelFlag = 256
+)
+
 type bpfLanes struct {
 	_             structs.HostLayout
 	Limit         [3]uint32
@@ -126,6 +132,9 @@ type bpfLanes struct {
 	TheirGossip   uint64
 	Owner         uint64
 	TheirOwner    uint64
+	TheirLabel    uint64
+	Label         uint32
+	Unused        uint32
 	FloorFrom     uint64
 	FloorPaidAt   [3]uint64
 	AloneUntil    uint64
@@ -286,7 +295,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [24]byte
+	_             [8]byte
 }
 
 type bpfSocketInfo struct {

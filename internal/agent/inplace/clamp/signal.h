@@ -20,7 +20,9 @@ static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
 // owner_of must be called after ready has been read. The agent clears the owner before it looks where a claim ends.
 static __always_inline __u32 owner_of(struct lanes *l, __u32 ready)
 {
-	__u64 owner = FRESH(l->owner);
+	__u64 owner = FRESH(l->owner), label = FRESH(l->their_label);
+	if (label >> 32 & LABEL_IS_NEW && after(ready, label))
+		return 0;
 	return owner >> 32 & OWNER_ENDS && after(ready, owner) ? 0 : owner >> 32 & ~OWNER_ENDS;
 }
 
@@ -30,6 +32,7 @@ static __always_inline void compose(struct lanes *l, struct signal *s, __u32 fla
 	__u16 want_epoch = epoch_of(FRESH(l->credit)), credit_epoch = epoch_of(FRESH(l->their_want));
 	__u64 gossip = FRESH(l->gossip);
 	__u32 ready = __sync_fetch_and_add(&l->ready, 0);
+	flags |= FRESH(l->label) << 8; // A new label precedes its epoch and its bytes, so it is read after those.
 	*s = (struct signal){
 		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
 		.ready = bpf_htonl(ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
@@ -88,6 +91,18 @@ static __always_inline bool hear_want(struct lanes *l, __u16 epoch, __u32 want)
 	return true;
 }
 
+// hear_label holds what the program writes from now on, if the peer has a claim of which this host's agent may not know.
+static __always_inline void hear_label(struct slot *slot, __u8 label)
+{
+	__u64 was = FRESH(slot->lanes.their_label), word = (__u64)(LABEL_IS_NEW | label) << 32 | FRESH(slot->written);
+	if ((__s8)(label - (was >> 32)) <= 0 || !__sync_bool_compare_and_swap(&slot->lanes.their_label, was, word))
+		return;
+	if (FRESH(slot->mode) == WATCHED) {
+		FRESH(slot->lanes.limit[SEND]) = slot->sent;
+		FRESH(slot->mode) = SENDING;
+	}
+}
+
 enum heard { FORGED = 16, NEWS = 32 }; // These go with the signal's flags.
 
 // hear takes the signal at an offset in the packet.
@@ -101,6 +116,7 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 	__u32 ready = bpf_ntohl(s.ready), want = bpf_ntohl(s.want), credit = bpf_ntohl(s.credit);
 	if (bpf_ntohl(s.key) != l->key || since(later(ready, want), slot->peer_seq) > LONGEST_LEAP || since(credit, slot->sent) > LONGEST_LEAP)
 		return FORGED;
+	hear_label(slot, bpf_ntohs(s.flags) >> 8);
 	l->their_segment = SEGMENT_UNIT * bpf_ntohs(s.segment);
 	l->their_gossip = (__u64)bpf_ntohl(s.gossip[0]) << 32 | bpf_ntohl(s.gossip[1]);
 	advance(&l->their_ready, ready);

@@ -34,6 +34,7 @@ enum event {
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
 enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2 };
+enum label_flag { LABEL_IS_NEW = 256 };
 enum owner_flag { OWNER_ENDS = 1 };
 enum held {
 	HELD_BYTES = 1, // A segment was held back, so TCP's window is wider than the limit.
@@ -58,7 +59,7 @@ struct signal {
 	__be32 credit;      // and this is of the other.
 	__be16 want_epoch, credit_epoch;
 	__be16 segment; // This is in units of SEGMENT_UNIT.
-	__be16 flags;
+	__be16 flags; // The high byte is the author's label.
 	__be32 gossip[2];
 	__be32 owner; // The bytes up to ready are this claim's, or an earlier one's. It is 0 if the author cannot say.
 };
@@ -94,6 +95,9 @@ struct lanes {
 	// The high half of these names a claim by an even number. If OWNER_ENDS is set, the low half is that claim's end.
 	// Of the peer's claim, it is how far its bytes are known to reach.
 	__u64 owner, their_owner;
+	// The high half is the peer's last label. With LABEL_IS_NEW, no agent has its claim yet, and the program had written up to the low half.
+	__u64 their_label;
+	__u32 label, unused;
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
@@ -129,8 +133,8 @@ struct slot {
 	__u32 scale[SIDES]; // Each window counts in units of two to this power.
 	__u32 last_ack[SIDES], last_window; // These were in the last ACKs for each direction, and the last that left.
 	__u32 impatient; // The socket has a TCP_USER_TIMEOUT, or a back-off that could not be undone behind a shut window.
-	__u32 user;      // A connection that was intercepted is this user's,
-	__u64 cgroup;    // and was opened in the cgroup with this ID.
+	__u32 user;      // The socket is this user's.
+	__u64 cgroup;    // One that was intercepted was opened in the cgroup with this ID.
 	__u64 answered_until, trickled_until;
 	__s64 acked_total, received_total;
 	struct tuple tuple;

@@ -1,0 +1,172 @@
+package inplace
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
+)
+
+// A claim that waits for the other host keeps its program waiting for two agents. Nearly all are accepted, so one is answered
+// early, by this host alone, if the other has just accepted one on the same route. It is then promised.
+//
+// A promise is as good as an answer of both: the claim is saved, counted and judged from then on, and outlives either agent.
+// Only a refusal differs. It resets the connection before a byte has left, and makes the next claim wait, so that its program hears
+// why. label.go has the other host's part. The agent's lock guards all of this.
+
+// maxWelcomes bounds the routes that are remembered.
+const maxWelcomes = 1 << 14
+
+// A route is all of a request that decides whether the other host can take it, except for what that host has at the time.
+type route struct {
+	local   netip.Addr
+	remote  netip.AddrPort
+	host    string // as the program has named it
+	server  coflow.Host
+	isNamed bool // The handshake has named the server.
+}
+
+// A welcome says that a host has accepted a claim on some route.
+type welcome struct {
+	peer coflow.Host
+	at   coflow.Time
+}
+
+// welcomes say which claims may be answered early.
+type welcomes struct {
+	byRoute   map[route]welcome
+	refusedAt map[coflow.Host]coflow.Time // That voids the host's earlier ones.
+}
+
+func (s *Service) routeOf(r Request) (route, clamp.Server, error) {
+	server, isNamed, err := s.ServerOf(r.Tuple)
+	return route{r.Tuple.Local.Addr(), r.Tuple.Peer, r.Host, server.Host, isNamed}, server, err
+}
+
+// noteWelcome follows the good answer to a claim that has waited for it.
+func (s *Service) noteWelcome(r Request, cl *claim) {
+	if len(s.welcomes.byRoute) >= maxWelcomes {
+		clear(s.welcomes.byRoute)
+	}
+	if way, _, err := s.routeOf(r); err == nil && !cl.Promised {
+		s.welcomes.byRoute[way] = welcome{cl.Peer, cl.establishedAt}
+	}
+}
+
+// welcomingHost finds none if its agent may have restarted or stopped since its welcome.
+func (s *Service) welcomingHost(way route) (coflow.Host, bool) {
+	w, found := s.welcomes.byRoute[way]
+	linkedAt, linked := s.locked.LinkedAt(w.peer)
+	return w.peer, found && linked && w.at >= linkedAt && w.at > s.welcomes.refusedAt[w.peer]
+}
+
+// An Order is a claim or a release, of a connection that its claimant may not own.
+type Order struct {
+	Request // Its Peer and Outer are not needed.
+	// Checked is the Ticket, which must be genuine. A release has neither.
+	Checked coflow.Ticket
+	Pod     *Pod
+	Done    bool // Apply sets this.
+}
+
+// Apply carries out, in one step, those orders that need no waiting and do not fail. The others are for Claim and Release.
+func (s *Service) Apply(orders []Order) {
+	if !s.IsReady() {
+		return
+	}
+	s.agent.WithLock(func() {
+		for i := range orders {
+			switch o := &orders[i]; {
+			case s.CheckPod(o.Tuple, o.Pod) != nil:
+			case o.Ticket == "":
+				o.Done = s.release(o.Tuple, o.User) == nil
+			default:
+				o.Done = s.promise(*o)
+			}
+		}
+	})
+}
+
+// promise reports whether it has claimed the connection.
+func (s *Service) promise(o Order) bool {
+	way, server, err := s.routeOf(o.Request)
+	peer, isWelcome := s.welcomingHost(way)
+	if err != nil || !isWelcome || s.locked.Hold(o.Checked) != nil {
+		return false
+	}
+	defer s.locked.Core().Connections.Release(s.locked.Now(), o.Checked.Coflow)
+	c, err := s.adopt(o.Tuple)
+	if err != nil {
+		return false
+	}
+	if o.Pod == nil && c.User() != o.User || !c.mayPromise(o.Checked) {
+		c.update()
+		return false
+	}
+	cl, err := c.begin(claimTerms{
+		membership: membership{Ticket: o.Ticket}, Serial: c.nextSerial(), Peer: peer, Outer: server.Outer, Ours: true, User: o.User,
+		Judge: s.identity, Promised: true,
+	}, o.Checked)
+	c.update()
+	if err != nil || cl.isAnswered() {
+		return false
+	}
+	cl.answer(nil)
+	s.locked.Core().Connections.Begin(s.locked.Now(), cl.counted)
+	s.stats.Promised++
+	return true
+}
+
+// mayPromise allows one promise at a time, since the other kernel keeps only one label.
+func (c *connection) mayPromise(t coflow.Ticket) bool {
+	for _, cl := range c.claims {
+		isRepeat := !cl.closed && cl.ticket.Coflow == t.Coflow && cl.ticket.Token == t.Token
+		if !cl.Ours || !cl.isUnclaimed() && (!cl.Established || isRepeat) {
+			return false
+		}
+	}
+	return !c.State().Has(clamp.Shut | clamp.FinSent | clamp.FinSeen)
+}
+
+// relabel leaves the connection no ask or credit for bytes that have yet to be written. Any new one goes with the new label.
+func (c *connection) relabel() clamp.Label {
+	label, st := c.NextLabel(), c.State()
+	if t := c.tenures[coflow.Egress]; t != nil && t.claim.sender != nil && t.claim.sender.flow != nil {
+		locked := c.service.locked
+		locked.Core().Sender.ReturnUnwritten(locked.Now(), t.claim.sender.flow.out, coflow.Bytes(max(st.Written.Since(st.Sent), 0)))
+	} else if c.mode != clamp.Watched {
+		c.StopAt(st.Sent)
+	}
+	return label
+}
+
+// isOnlyPromised reports whether its program has been told yes, and the other host has yet to say so.
+func (cl *claim) isOnlyPromised() bool {
+	return cl.Ours && cl.Promised && !cl.Established && cl.isAnswered() && cl.refusal == nil
+}
+
+// hasTakenHold reports whether a program may have written under the claim.
+func (cl *claim) hasTakenHold() bool { return cl.Established || cl.isOnlyPromised() }
+
+// isUnknownThere reports whether the other host could neither hold nor count an answer to the claim's bytes. They get no floor then.
+func (cl *claim) isUnknownThere() bool { return cl.isOnlyPromised() && !cl.conn.InBand() }
+
+// checkPromise makes no more to a host that owes an answer for long.
+func (cl *claim) checkPromise(now coflow.Time) {
+	if cl.isOnlyPromised() && now >= cl.beganAt+pausedAfter {
+		cl.conn.service.welcomes.refusedAt[cl.Peer] = now
+	}
+}
+
+// noteRefusal takes the reason for which a claim is aborted that the other host has not taken up. A promised one resets its
+// connection, unless the other host no longer schedules the port or stays away. It then fares like that host's older claims.
+func (cl *claim) noteRefusal(why error) {
+	c := cl.conn
+	c.service.welcomes.refusedAt[cl.Peer] = c.service.locked.Now()
+	escapes := errors.Is(why, ErrUnavailable) || errors.Is(why, ErrPort) || errors.Is(why, host.ErrPeerLost) && c.InBand()
+	if cl.isOnlyPromised() && !escapes && !c.State().Has(clamp.Gone) {
+		c.mustReset = true
+	}
+}

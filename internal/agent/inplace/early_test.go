@@ -1,0 +1,213 @@
+package inplace_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+// A claimPool is a pool of host 0, with one order at a time.
+type claimPool struct {
+	*testbed
+	pool *tunnel.Pool
+}
+
+func (b *testbed) openPool() claimPool {
+	pool := must(b.caller(0).OpenPool(b.ctx))
+	b.Cleanup(pool.Close)
+	return claimPool{b, pool}
+}
+
+func (c claimPool) give(op tunnel.Op, p pair, cf client.Coflow) tunnel.Event {
+	claim := p.claimFor(cf)
+	c.check(c.pool.Send(tunnel.Order{Op: op, ID: 1, Ticket: claim.Ticket, Local: claim.Local, Remote: claim.Remote, Host: claim.Host}))
+	return must(c.pool.Next())
+}
+
+func (c claimPool) order(op tunnel.Op, p pair, cf client.Coflow) {
+	c.Helper()
+	if answer := c.give(op, p, cf); answer.Kind == tunnel.Broken {
+		c.Fatalf("the %s: %v", op, &answer.Error)
+	}
+}
+
+const requestSize = 100
+
+func (b *testbed) fetch(p pair, size coflow.Bytes) time.Duration {
+	b.Helper()
+	b.transfer(p.client, p.server, requestSize)
+	return b.transfer(p.server, p.client, size)
+}
+
+func (b *testbed) expectCount(cf client.Coflow, want coflow.Bytes) {
+	b.Helper()
+	if got := b.complete(cf); got != want {
+		b.Errorf("coflow %d counts %d bytes, want %d", cf.ID, got, want)
+	}
+}
+
+// Each request follows its claim at once, and so races that to the server.
+func TestEachAnswerBelongsToTheClaimOfItsRequest(t *testing.T) {
+	const rounds, size = 60, 20 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	pool, p := b.openPool(), b.connect(0, 1)
+	coflows := []client.Coflow{b.register(), b.register(), b.register()}
+	for round := range rounds {
+		cf := coflows[round%len(coflows)]
+		pool.order(tunnel.OpClaim, p, cf)
+		b.fetch(p, size)
+		switch round % 4 {
+		case 1:
+			pool.order(tunnel.OpRelease, p, client.Coflow{})
+		case 3:
+			p.close()
+			p = b.connect(0, 1)
+		}
+	}
+	for _, cf := range coflows {
+		b.expectCount(cf, rounds/3*(requestSize+size))
+	}
+	if b.metric(0, "in_place_early_answers_total") == "0" {
+		t.Error("no claim was answered early")
+	}
+}
+
+// The server's agent stands still, so only an early answer can come. Its kernel must hold the server, and say where the claim begins.
+func TestAClaimIsHeldAndCountedBeforeTheServersAgentHearsOfIt(t *testing.T) {
+	testenv.Long(t)
+	movesLittle(t)
+	const size = 100 * coflow.KB
+	for name, c := range map[string]struct {
+		released bool
+		killed   []int
+	}{
+		"released":                  {released: true},
+		"its server's agent dies":   {killed: []int{1}},
+		"released, both agents die": {released: true, killed: []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			first, second, pool, p := b.register(), b.register(), b.openPool(), b.connect(0, 1)
+			pool.order(tunnel.OpClaim, p, first)
+			b.fetch(p, size)
+			if c.released {
+				pool.order(tunnel.OpRelease, p, client.Coflow{})
+				b.expectNothingLeft()
+			}
+			resume := b.inject(fault.PauseAgent, 1)
+			pool.order(tunnel.OpClaim, p, second)
+			var restarts []func()
+			for _, host := range c.killed {
+				restarts = append(restarts, b.inject(fault.KillAgent, host))
+			}
+			if took := b.fetch(p, size); took < capacity.Time(size) {
+				t.Errorf("%d bytes took %v, so the server was not held to the floor", size, took)
+			}
+			resume()
+			for _, restart := range restarts {
+				restart()
+			}
+			b.check(b.AwaitLeases(b.ctx))
+			b.fetch(p, size)
+			p.close()
+			b.expectCount(first, requestSize+size)
+			b.expectCount(second, 2*(requestSize+size))
+		})
+	}
+}
+
+// The server's kernel does not know a new connection, and so could not hold the answer.
+func TestANewConnectionsRequestWaitsForTheServersAgent(t *testing.T) {
+	testenv.Long(t)
+	const size = 100 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf, pool, first, p := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
+	pool.order(tunnel.OpClaim, first, cf)
+	resume := b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, cf)
+	restart := b.inject(fault.KillAgent, 1)
+	must(p.client.Write([]byte{1}))
+	p.server.SetReadDeadline(time.Now().Add(time.Second))
+	if _, err := p.server.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the server's read returned %v while its agent was down", err)
+	}
+	p.server.SetReadDeadline(time.Time{})
+	resume()
+	restart()
+	must(p.server.Read(make([]byte, 1)))
+	b.transfer(p.server, p.client, size)
+	first.close()
+	p.close()
+	b.expectCount(cf, 1+size)
+}
+
+// The server now accepts a connection only once it has bytes, so its host never has the socket.
+func TestALateRefusalResetsAndTheNextClaimHearsWhy(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf, pool := b.register(), b.openPool()
+	pool.order(tunnel.OpClaim, b.connect(0, 1), b.register())
+	b.control(b.servers[1].(syscall.Conn), func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 60) })
+	dial := func() pair {
+		conn := must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String()))
+		b.Cleanup(func() { conn.Close() })
+		return pair{client: conn.(*net.TCPConn), to: 1}
+	}
+	p := dial()
+	pool.order(tunnel.OpClaim, p, cf)
+	must(p.client.Write([]byte{1}))
+	defer context.AfterFunc(b.ctx, func() { p.client.Close() })()
+	if _, err := p.client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the client's read returned %v, want a reset", err)
+	}
+	if answer := pool.give(tunnel.OpClaim, dial(), cf); answer.Code != tunnel.ClientFailed {
+		t.Errorf("the next claim got %+v", answer)
+	}
+	b.seal(cf)
+	if state := b.stateWithin(cf, 20*time.Second); state == allRead || !state.Ended() {
+		t.Errorf("the coflow is %v", state)
+	}
+}
+
+func TestAnEarlyAnswerRefusesWhatAnyOtherDoes(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf, over, pool, others := b.register(), b.register(), b.openPool(), b.connect(0, 1)
+	b.complete(over)
+	pool.order(tunnel.OpClaim, b.connect(0, 1), cf)
+	b.control(others.client, func(fd int) error { return unix.Fchown(fd, 1234, 1234) })
+	missing := b.connect(0, 1)
+	missing.client.SetLinger(0)
+	missing.close()
+	for want, answer := range map[tunnel.Code]tunnel.Event{
+		tunnel.WrongUser:    pool.give(tunnel.OpClaim, others, cf),
+		tunnel.ClientFailed: pool.give(tunnel.OpClaim, missing, cf),
+		tunnel.BadToken:     pool.give(tunnel.OpClaim, b.connect(0, 1), client.Coflow{}),
+	} {
+		if answer.Code != want {
+			t.Errorf("got %+v, want %s", answer, want)
+		}
+	}
+	b.eventually("a coflow that is over takes no claim", func() bool {
+		return pool.give(tunnel.OpClaim, b.connect(0, 1), over).Code == tunnel.CoflowClosed
+	})
+}
+
+func (b *testbed) control(socket syscall.Conn, set func(fd int) error) {
+	var err error
+	b.check(must(socket.SyscallConn()).Control(func(fd uintptr) { err = set(int(fd)) }))
+	b.check(err)
+}

@@ -1,0 +1,52 @@
+package inplace
+
+import (
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+)
+
+// A claim that was answered early (early.go) can reach the other host's kernel before its agent, and so can the request that
+// its program writes next. The server's answer must still be held, and counted as that claim's.
+//
+// So the signals carry a label, which rises with each such claim. None of the claim's bytes gets credit before a signal with
+// its label has arrived. The kernel then notes how far the server had written, and holds what follows. Earlier claims end there,
+// and the new one begins there, however late this agent or its successor hears of it. The agent's lock guards all of this.
+
+// labelPatience is how long a label waits for its claim. By then the other host has given that up.
+const labelPatience = 70 * time.Second
+
+func (c *connection) awaitsClaim() bool {
+	_, _, isNew := c.NewLabel()
+	return isNew
+}
+
+// beforeLabel limits a sequence number of the claim's outbound bytes to those that were written before a later claim's label came.
+func (cl *claim) beforeLabel(seq clamp.Seq) clamp.Seq {
+	if label, written, isNew := cl.conn.NewLabel(); isNew && !cl.Ours && label != cl.Label {
+		return clamp.Earlier(seq, written)
+	}
+	return seq
+}
+
+// takeLabel follows the saving or the refusal of the other host's claim.
+func (c *connection) takeLabel(label clamp.Label) {
+	c.setMode() // The kernel may have changed it.
+	c.TakeLabel(label)
+	c.labelSeenAt = 0
+}
+
+// checkLabel reports whether a label's claim is overdue.
+func (c *connection) checkLabel() (overdue bool) {
+	label, _, isNew := c.NewLabel()
+	switch now := c.service.locked.Now(); {
+	case !isNew:
+	case c.labelSeenAt == 0:
+		c.labelSeenAt = now
+	case now >= c.labelSeenAt+labelPatience:
+		c.takeLabel(label)
+	default:
+		return now >= c.labelSeenAt+overdueAfter
+	}
+	return false
+}

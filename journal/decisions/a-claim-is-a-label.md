@@ -1,0 +1,44 @@
+# A claim is a label, and its own host answers it
+
+2027-01-10. Status: current. It supersedes the kept slots of [What a claim costs](what-a-claim-costs.md).
+
+## The problem
+
+On `crowded` the slowest small shuffles took 37 units of 3.2 ms, and [31 of them passed while claims waited](an-honest-test-bed.md#where-the-slowest-small-shuffles-time-goes).
+A profile showed that claims were only a quarter of an agent's work. Their wait came from their number of turns on its one thread, each of which queued behind the sending of bulk bytes.
+
+## The roofline
+
+This is a lone shuffle of 10 MB in 20 flows on 5 hosts of 1 Gbps, from the driver's call to the answer of its seal. A hop is one wake-up of a process, which takes 20 to 50 µs on an idle core and milliseconds on a busy one.
+
+| stage | least | hops found | hops needed |
+| --- | --- | --- | --- |
+| register at the home | a signature: 0.05 ms | 2 | 2 |
+| claim: program to agent and back | a signature's check: 0.06 ms | 2 hops, 2 goroutines, 5 steps of the core | 2 hops, 1 step for all claims |
+| the other agent takes it up, and answers | 0 | 2 hops, 2 goroutines, 4 steps | none on the path |
+| ask and credit | one round trip of the kernels: 0.05 ms | 0 to 2 | 0 to 2 |
+| the bytes | 2 MB for each port, at the bench's scale: 0.7 ms | | |
+| the receivers' word | one trip: 0.05 ms | 2 | 2 |
+| seal, commit, answer | a sync on a majority: 1.6 ms | 6 | 6 |
+
+So physics asks about 2.6 ms, most of it the commit. We measured 15.7 ms, with 176 messages between agents and 405 steps.
+Only two things need a message between agents: the other host must learn the coflow, and each must learn that its bytes were read. That is one message each way for a flow.
+
+## The design
+
+A pool's claims and releases are applied together, under one lock, and answered in one write. A claim is answered by its own host if the other has accepted one on the same route since their link came up.
+The other agent takes a flow in the step that reads it. A released connection keeps its slot for its socket's life.
+
+An early answer has three dangers. The prototype had ignored all of them.
+
+| danger | options | chosen |
+| --- | --- | --- |
+| The request overtakes the claim, on credit that an earlier claim has left. The server's answer then runs free, or counts for the wrong coflow. | Hold the request until the other agent answers. That is the old wait, and a stall if that agent has died. Or have the client name the answer's first byte, which the other agent may have counted already. | **A label in each signal.** The claim returns all credit for unwritten bytes, so its request follows a signal with the new label. The server's kernel notes how far its program has written, and holds the rest. |
+| The other agent dies before it hears. | Reset the connection, which breaks the promise that it survives. | A paired connection goes to the floor, and the label tells the next agent where the claim began. A new one waits, for a minute at most, since nothing could hold or count its answer. |
+| The other host refuses. | Let it run free, which would reward a tenant for having too many. | Reset it, before a byte has left. That host's next claim waits, so its program hears why. A crowded port takes the claim, and asks for no more early ones. |
+
+`/v1/claim` still waits for both hosts. Its callers may have a server that speaks first, and they fall back on a tunnel if it is refused.
+
+## Wrong guesses
+
+- We expected silence to show a paused agent. But nobody awaits the answer to a flow's opening, so the first version stalled for good. A promised claim is now overdue after 100 ms, as an unclaimed one is.
