@@ -42,3 +42,4 @@ An early answer has three dangers. The prototype had ignored all of them.
 ## Wrong guesses
 
 - We expected silence to show a paused agent. But nobody awaits the answer to a flow's opening, so the first version stalled for good. A promised claim is now overdue after 100 ms, as an unclaimed one is.
+- A connection can do all its work at the floor, and close, before the other agent hears of its claim. That agent then found no socket, and the coflow lacked its bytes. A slot with a new label now outlives its socket.

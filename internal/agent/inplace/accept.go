@@ -107,7 +107,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		if !h.Ours {
 			tuple = s.kernel.Untranslated(tuple)
 		}
-		c, err := s.adopt(tuple)
+		c, err := s.adoptLabelled(tuple, h)
 		if err != nil {
 			return err
 		}

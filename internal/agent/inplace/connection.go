@@ -109,7 +109,7 @@ func (c *connection) reconcile() {
 	if len(c.claims) == 0 && c.interception == released { // A kernel whose signals are answered waits for credit.
 		c.Pair(0)
 	}
-	if len(c.claims) == 0 && (c.mode == clamp.Watched && c.interception != released || st.Has(clamp.Gone)) {
+	if len(c.claims) == 0 && (c.mode == clamp.Watched && c.interception != released || st.Has(clamp.Gone) && !c.awaitsClaim()) {
 		c.service.forget(c)
 		return
 	}

@@ -92,12 +92,13 @@ func TestAClaimIsHeldAndCountedBeforeTheServersAgentHearsOfIt(t *testing.T) {
 	movesLittle(t)
 	const size = 100 * coflow.KB
 	for name, c := range map[string]struct {
-		released bool
-		killed   []int
+		released, closed bool
+		killed           []int
 	}{
 		"released":                  {released: true},
 		"its server's agent dies":   {killed: []int{1}},
 		"released, both agents die": {released: true, killed: []int{0, 1}},
+		"it closes meanwhile":       {released: true, closed: true, killed: []int{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -117,15 +118,22 @@ func TestAClaimIsHeldAndCountedBeforeTheServersAgentHearsOfIt(t *testing.T) {
 			if took := b.fetch(p, size); took < capacity.Time(size) {
 				t.Errorf("%d bytes took %v, so the server was not held to the floor", size, took)
 			}
+			fetches := coflow.Bytes(1)
+			if c.closed {
+				p.close()
+			}
 			resume()
 			for _, restart := range restarts {
 				restart()
 			}
 			b.check(b.AwaitLeases(b.ctx))
-			b.fetch(p, size)
-			p.close()
+			if !c.closed {
+				b.fetch(p, size)
+				p.close()
+				fetches++
+			}
 			b.expectCount(first, requestSize+size)
-			b.expectCount(second, 2*(requestSize+size))
+			b.expectCount(second, fetches*(requestSize+size))
 		})
 	}
 }

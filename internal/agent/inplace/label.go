@@ -36,6 +36,20 @@ func (c *connection) takeLabel(label clamp.Label) {
 	c.labelSeenAt = 0
 }
 
+// adoptLabelled is adopt, but also finds a connection that has had the claim's label, and may have ended since.
+func (s *Service) adoptLabelled(t clamp.Tuple, h header) (*connection, error) {
+	if kept := s.kept.byTuple[t]; kept != nil {
+		s.noticeKept(kept.Value.(*clamp.Conn).Number)
+	}
+	if c := s.byTuple[t]; c != nil && h.Promised {
+		if label, _, isNew := c.NewLabel(); isNew && label == h.Label {
+			c.Refresh()
+			return c, nil
+		}
+	}
+	return s.adopt(t)
+}
+
 // checkLabel reports whether a label's claim is overdue.
 func (c *connection) checkLabel() (overdue bool) {
 	label, _, isNew := c.NewLabel()
