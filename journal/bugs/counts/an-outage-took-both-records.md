@@ -4,8 +4,8 @@
 
 Status: traced; a [limit of the design](../../decisions/counts-that-nobody-can-know.md) (N30, N32)
 
-**How it showed.** Seed 9131004 of `torture --scale 250 --transports in-place` broke `service_rollback` for 15 coflows (LT2). So did 610113, 7610104 and 7610122, among 300 fresh seeds.
-Each has an outage of 33 to 342 s in which agents lose their disks. The next leader hears every host, and is lost after about two seconds. The check then asks for every byte that was ever delivered.
+**How it showed.** Seed 9131004 of `torture --scale 250 --transports in-place` broke `service_rollback` for 15 coflows (LT2). So did 610113, 7610104, 7610122 and 16101036, among 300 fresh seeds.
+Each has an outage of half a minute or more in which agents lose their disks. The next leader hears every host, and is soon lost too. The check then asks for every byte that was ever delivered.
 
 **The wrong guess.** The simulator's leader withholds no count, so we suspected an answer that the real one would have held back. But the short counts came over 2 s after every host had reported, and a later look found no more.
 
@@ -19,5 +19,5 @@ Each has an outage of 33 to 342 s in which agents lose their disks. The next lea
 
 For the last four, the highest surviving watermarks add up to the count that was shown: 3,456,263, 2,564,549, 111,887,279 and 44,939,418 bytes. Every count was flagged as a lower bound. No count lacked a byte from before the outage's last checkpoint.
 
-**The other seeds** were sorted by [a change to the audit](an-outage-took-both-records.patch). It leaves out only the bytes of a flow whose hosts both lost their records after its last byte, and before any leader answered. With it, none of the four records has a breach.
-The promise covers flows "whose agents were in contact with the old leader", and these flows' agents had died before its term. The change asks less than the present check, so it waits for a second reader.
+**The other seeds** were sorted by [a change to the audit](an-outage-took-both-records.patch). It leaves out only the bytes of a flow whose hosts both lost their records after its last byte, and before any leader answered. With it, none of the five records has a breach.
+The promise covers flows "whose agents were in contact with the old leader", and these flows' agents had died before its term. But the change asks less than the present check, so it is not applied, and such seeds go on failing.

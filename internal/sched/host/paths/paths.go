@@ -123,7 +123,7 @@ func (t *Table) Hear(now coflow.Time, p *Peer, m *wire.Message, tier policy.Tier
 		t.ingress.PathQueued(now, path, delay)
 	}
 	if delay, counts := t.queues[path].Hear(now, &p.Peer, own, &t.uplinks); counts {
-		t.ingress.PathDelayed(now, path, gate.Sample{Delay: delay, Undeclared: p.Place() == health.Anywhere})
+		t.ingress.PathDelayed(now, path, gate.Sample{Delay: delay, Elsewhere: t.queues[path].Elsewhere(&p.Peer), Undeclared: p.Place() == health.Anywhere})
 	} else if isLong && now-t.queues[path].SampledAt() > gate.ReviewPeriod { // Its paces must not stay as the last sample left them.
 		t.ingress.PathDelayed(now, path, gate.Sample{Undeclared: true})
 	}
