@@ -30,6 +30,9 @@ const (
 	// The largest clusters' turns are spread over many threads, and each wait for all of those costs about a millisecond.
 	spreadPeriodPerHost, maxSpreadPeriod = time.Microsecond, 16 * time.Millisecond
 
+	// A batch of the log costs the leader as much as several coflows do. So a large cluster's calls share one for a little longer.
+	batchGapPerHost, maxBatchGap = 1500 * time.Nanosecond, 3 * time.Millisecond
+
 	// manyChanges is the number of changed coflows whose waiters take longer to answer than starting a goroutine does.
 	manyChanges = 16
 
@@ -430,6 +433,7 @@ func (t *term) housekeeping() {
 		if expire, due := t.state.expiry(wallTime(), clock.Now(), clock.Now()-t.began); due {
 			_, _ = t.propose(t.ctx, expire) // After a failure, the next round tries again.
 		}
+		t.replica.SetBatchGap(min(time.Duration(len(t.Setup().Hosts))*batchGapPerHost, maxBatchGap))
 		t.logOwedCounts()
 		t.adoptTickets()
 		t.passOnKeepAlives()

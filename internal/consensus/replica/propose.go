@@ -141,9 +141,12 @@ func await(ctx context.Context, submit func(done func(any, error))) (any, error)
 	}
 }
 
+// SetBatchGap lengthens the time between the batches of a busy log.
+func (r *Replica) SetBatchGap(gap time.Duration) { r.batchGap.Store(int64(gap)) }
+
 // feed moves proposals from the queue to the log for as long as the member runs, and leaves none in the queue.
 func (r *Replica) feed() {
-	batches := clock.Pacer{Gap: batchGap, Burst: batchBurst}
+	batches := clock.Pacer{Burst: batchBurst}
 	defer func() { fail(r.queue.close(), ErrNotLeader) }()
 	for {
 		select {
@@ -155,6 +158,7 @@ func (r *Replica) feed() {
 		var reason error
 		r.step(func(node *consensus.Node, now time.Duration) { refused, reason = r.admit(node, now) })
 		fail(refused, reason)
+		batches.Gap = max(batchGap, time.Duration(r.batchGap.Load()))
 		if wait := batches.Take(time.Since(r.started)); wait > 0 && !clock.Pause(r.ctx, wait) {
 			return
 		}

@@ -115,6 +115,7 @@ type Replica struct {
 	applier        applier
 	unapplied      atomic.Int64 // proposals that are in the log and not yet answered
 	unappliedBytes atomic.Int64
+	batchGap       atomic.Int64  // See SetBatchGap.
 	sent, received atomic.Uint64 // messages
 	incoming       sync.Map      // from each socket on which a member sends, as a syscall.RawConn, to that member's name
 
