@@ -73,10 +73,10 @@ type cost struct{ work, path time.Duration }
 
 // spending covers a stretch of a replay.
 type spending struct {
-	byStage                     [stages]cost
-	decoding, longestPath       time.Duration
-	reports, rows, leases, ends int
-	allocated                   uint64
+	byStage                            [stages]cost
+	decoding, longestPath              time.Duration
+	reports, rows, leases, ends, saved int
+	allocated                          uint64
 }
 
 func (s spending) total() (sum cost) {
@@ -87,8 +87,8 @@ func (s spending) total() (sum cost) {
 }
 
 func (s spending) String() string {
-	text := fmt.Sprintf("%dk reports, %dk rows, %dk leases, %dk ends; work/path in ms: all %d/%d",
-		s.reports/1000, s.rows/1000, s.leases/1000, s.ends/1000, s.total().work.Milliseconds(), s.total().path.Milliseconds())
+	text := fmt.Sprintf("%dk reports, %dk rows, %dk leases, %dk ends, %dk saved; work/path in ms: all %d/%d",
+		s.reports/1000, s.rows/1000, s.leases/1000, s.ends/1000, s.saved/1000, s.total().work.Milliseconds(), s.total().path.Milliseconds())
 	for i, c := range s.byStage {
 		text += fmt.Sprintf(", %v %d/%d", stage(i), c.work.Milliseconds(), c.path.Milliseconds())
 	}
@@ -104,6 +104,7 @@ type replay struct {
 	nextSave  coflow.Time
 	lastID    coflow.ID
 	committed []plan.Change
+	sealed    map[int][]coflow.ID // by the turn in which their seals end them
 	buffer    plan.CheckpointBuffer
 	backlog   plan.Backlog
 	decoded   [24]wire.Report // as many as a reader takes in a round
@@ -121,14 +122,14 @@ type replayWorker struct {
 
 func newReplay(b *testing.B, hosts int) *replay {
 	const tenants = 400
-	r := &replay{now: longLife, nextSave: longLife, origin: coflow.Never, backlog: plan.Backlog{Hosts: hosts}}
+	r := &replay{now: longLife, nextSave: longLife, origin: coflow.Never, sealed: map[int][]coflow.ID{}, backlog: plan.Backlog{Hosts: hosts}}
 	r.planner = plan.New(r.now, plan.Config{Term: 1, Hosts: hosts, Spread: r.spread, StateOf: func(coflow.ID) coflow.State { return coflow.Complete }})
 	r.backlog.Shards = r.planner.Shards()
 	cluster := plan.Cluster{Settings: coflow.DefaultSettings(), Hosts: map[coflow.Host]coflow.Rate{}, Weights: map[coflow.Tenant]float64{}}
 	for t := range coflow.Tenant(tenants) {
 		cluster.Weights[t] = 1
 	}
-	o := Options{Agents: hosts, Coflows: hosts * 3 / 2, Tenants: tenants, Churn: 1, Duration: replayLength, Seed: 1}
+	o := Options{Agents: hosts, Coflows: hosts * 3 / 2, Tenants: tenants, Churn: 1, InPlace: true, Duration: replayLength, Seed: 1}
 	for i := range hosts / workerSize {
 		w := &worker{workerOrders: ordersFor(o, "", i, hosts/workerSize), rules: policy.New(cluster.Settings)}
 		w.origin.Store(int64(coflow.Never))
@@ -176,8 +177,10 @@ func (r *replay) register(w *replayWorker, s shuffle) {
 		a.Hosts = append(a.Hosts, w.First+h)
 	}
 	a.Ticket.Width = uint32(len(a.Hosts))
-	seal := coflow.Seal{Flows: coflow.FirstFlows(len(s.Flows))}
-	r.committed = append(r.committed, plan.Change{Kind: plan.Admit, Coflow: r.lastID, Admission: &a}, plan.Change{Kind: plan.Seal, Coflow: r.lastID, Seal: &seal})
+	r.committed = append(r.committed, plan.Change{Kind: plan.Admit, Coflow: r.lastID, Admission: &a})
+	sealedIn := int((r.now+s.life)/replayTurn) + 1
+	r.sealed[sealedIn] = append(r.sealed[sealedIn], r.lastID)
+	s.firstFlow = coflow.FirstTunnelFlow
 	w.started[r.lastID] = s
 }
 
@@ -264,15 +267,20 @@ func (r *replay) turn() {
 	})
 	if r.now >= r.nextSave {
 		r.nextSave += plan.CheckpointPeriod
-		r.time(checkpoints, func() { p.CheckpointIn(&r.buffer) })
+		r.time(checkpoints, func() {
+			p.Saved(r.now, p.LastCheckpoint())
+			for _, saved := range p.CheckpointIn(&r.buffer) {
+				r.spent.saved += 1 + len(saved.Marks) + len(saved.Sinks)
+			}
+		})
 	}
 	for _, s := range p.Starts() {
 		s.Number = 1
 		p.Started(s)
 	}
-	for _, e := range p.Endings() {
+	for _, id := range r.sealed[int(r.now/replayTurn)] {
 		r.spent.ends++
-		r.committed = append(r.committed, plan.Change{Kind: plan.End, Coflow: e.Coflow, State: e.State})
+		r.committed = append(r.committed, plan.Change{Kind: plan.End, Coflow: id, State: coflow.Complete})
 	}
 }
 
