@@ -1,7 +1,6 @@
 package controlbench
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -34,17 +33,14 @@ type outline struct {
 	tenant    int
 	hosts     []coflow.Host
 	receivers []coflow.Host
-	flows     []flow // in the order in which they finish
 }
 
 func outlineOf(s shuffle) *outline {
 	senders, receivers := s.FirstWave()
 	o := &outline{at: s.At, life: s.life, tenant: s.Tenant, hosts: append(senders, receivers...)}
-	for i, f := range s.Flows {
-		o.flows = append(o.flows, flow{id: coflow.FlowID(i), receiver: f.Dst, size: f.Bytes, until: s.ends[i]})
+	for _, f := range s.Flows {
 		o.receivers = append(o.receivers, f.Dst)
 	}
-	slices.SortFunc(o.flows, func(a, b flow) int { return cmp.Compare(a.until, b.until) })
 	slices.Sort(o.receivers)
 	o.receivers = slices.Clone(slices.Compact(o.receivers))
 	return o
@@ -53,10 +49,9 @@ func outlineOf(s shuffle) *outline {
 // A replayed coflow is an outline that one worker has started.
 type replayed struct {
 	*outline
-	id       coflow.ID
-	worker   int
-	started  coflow.Time
-	finished int // flows that a checkpoint has had
+	id      coflow.ID
+	worker  int
+	started coflow.Time
 }
 
 // A logWriter makes the entries that a leader would propose, in virtual time.
@@ -70,7 +65,7 @@ type logWriter struct {
 }
 
 func newLogWriter(b *testing.B) *logWriter {
-	t, err := newTraffic(Options{Agents: workerSize, Tenants: replayTenants, Coflows: 3000, Churn: 1, Duration: replayCycle, Seed: 1})
+	t, err := newTraffic(Options{Agents: workerSize, Tenants: replayTenants, Coflows: 3000, Churn: 1, InPlace: true, Duration: replayCycle, Seed: 1})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -122,8 +117,8 @@ func (w *logWriter) start(o *outline, worker int) {
 	for _, h := range o.hosts {
 		reg.Hosts = append(reg.Hosts, c.place(h))
 	}
+	reg.Entrances = reg.Hosts[:1]
 	w.propose(reg)
-	w.propose(registry.Seal{By: registry.Caller{Tenant: reg.Tenant}, Coflow: c.id, Seal: coflow.Seal{Flows: coflow.FirstFlows(len(o.flows))}})
 	w.schedule(c, w.now+min(o.life, savePeriod*time.Duration(c.id%20)/20))
 }
 
@@ -136,18 +131,9 @@ func (c *replayed) service(age time.Duration) coflow.Bytes {
 // progress has the sums of half of the receivers, since a host reports once in two savePeriods.
 func (c *replayed) progress(age time.Duration) plan.Progress {
 	p := plan.Progress{Coflow: c.id, Width: uint32(len(c.hosts)), Busiest: coflow.Bytes(age), WithSums: c.service(age)}
-	folded := make([]coflow.Bytes, len(c.receivers))
-	for ; c.finished < len(c.flows) && c.flows[c.finished].until <= age; c.finished++ {
-		f := c.flows[c.finished]
-		i, _ := slices.BinarySearch(c.receivers, f.receiver)
-		folded[i] += f.size
-		p.FoldedBytes += f.size
-		p.Acked.Add(f.id)
-	}
-	p.Folded = p.Acked
 	for i, h := range c.receivers {
-		if folded[i] > 0 || (i+int(age/savePeriod))%2 == 0 {
-			p.Sinks = append(p.Sinks, plan.SinkBytes{Sink: wire.HostSink(c.place(h)), Folded: folded[i], Sum: coflow.Bytes(age)})
+		if (i+int(age/savePeriod))%2 == 0 {
+			p.Sinks = append(p.Sinks, plan.SinkBytes{Sink: wire.HostSink(c.place(h)), Sum: coflow.Bytes(age)})
 		}
 	}
 	return p
@@ -174,13 +160,13 @@ func (w *logWriter) second() [][]byte {
 
 func (w *logWriter) saveAndEnd(due []*replayed) {
 	var saved registry.Checkpoint
-	var ended registry.End
 	for _, c := range due {
 		switch age := w.now - c.started; {
 		case age >= c.life+savePeriod:
-			saved = append(saved, plan.Progress{Coflow: c.id, WithSums: c.service(c.life), Exact: true})
+			saved = append(saved, plan.Progress{Coflow: c.id, WithSums: c.service(c.life), Settled: true, Exact: true})
 		case age+replayTick > c.life:
-			ended = append(ended, plan.Ending{Coflow: c.id, State: coflow.Complete, Service: c.service(c.life), Busiest: coflow.Bytes(c.life)})
+			word := coflow.Seal{Tunnels: true, Received: true, AcceptBroken: true}
+			w.propose(registry.Seal{By: registry.Caller{Tenant: coflow.Tenant(c.tenant)}, Coflow: c.id, Seal: word})
 			w.schedule(c, w.now+wire.MaxReportGap)
 			if c.life == longLife {
 				w.start(c.outline, c.worker)
@@ -190,7 +176,6 @@ func (w *logWriter) saveAndEnd(due []*replayed) {
 			w.schedule(c, min(w.now+savePeriod, c.started+c.life))
 		}
 	}
-	w.propose(ended)
 	for piece := range slices.Chunk(saved, 500) {
 		w.propose(piece)
 	}
