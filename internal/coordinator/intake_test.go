@@ -43,6 +43,22 @@ func TestRegistrationsArePacedInOrderWhileTheSavedCountsLag(t *testing.T) {
 	}
 }
 
+func TestRegistrationsArePacedWhileReportsQueueThoughNoCountLags(t *testing.T) {
+	for delay, want := range map[time.Duration]int{usualDelay: 1000, (usualDelay + longestDelay) / 2: 10, time.Hour: 1} {
+		var in intake
+		in.delay.Store(int64(delay))
+		in.release(0, 1000)
+		passed := 0
+		for range 1000 {
+			in.pass(func() { passed++ })
+		}
+		in.release(0, 1000)
+		if passed != want {
+			t.Errorf("while reports queue for %v, %d pass in a period, want %d", delay, passed, want)
+		}
+	}
+}
+
 func TestANewLeaderWaitsForFirstReportsThatItsOwnLoadHoldsUp(t *testing.T) {
 	const now = time.Hour
 	leader := &term{Coordinator: &Coordinator{agentServer: new(control.Server)}}

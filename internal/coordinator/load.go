@@ -25,6 +25,9 @@ const (
 	minBackoff = 32 * time.Millisecond
 	maxBackoff = 243 * time.Millisecond
 
+	// Reports that queue for longer than lateReports on their way show an overload too, which may be the network's.
+	lateReports = 100 * time.Millisecond
+
 	// throttlePeriods is how many periods a change of the tenants' rates takes to reach the hosts, and to show in their reports.
 	throttlePeriods = 10
 
@@ -39,7 +42,8 @@ type plannerLoad struct {
 	busy              time.Duration // in this loadPeriod
 	rows              int           // of the reports in this loadPeriod
 	batches, leftOver int           // the batches of this loadPeriod, and those of them that left reports waiting
-	behind            int           // periods in a row in which every batch left reports waiting
+	delay             time.Duration // See plan.Planner.ReportDelay.
+	behind            int           // periods in a row in which every batch left reports waiting, or they came late
 	backoff           time.Duration // 0 unless the planner is overloaded
 	throttle          int           // See plan.Planner.SetThrottle.
 	strain            int           // periods in a row that the longest backoff has not helped; below 0, those without a backoff
@@ -81,7 +85,7 @@ func (e *plannerLoad) overloaded() bool { return e.behind >= 3 }
 // fewer reports that each say more than by a backlog of old ones.
 func (e *plannerLoad) nextBackoff() time.Duration {
 	e.behind++
-	if e.leftOver < max(e.batches, 1) {
+	if e.leftOver < max(e.batches, 1) && e.delay < lateReports {
 		e.behind = 0
 	}
 	switch {
@@ -140,7 +144,9 @@ func spread(threads, parts int, do func(part int)) {
 func (t *term) adjustBackoff() {
 	var warned time.Time
 	for clock.Pause(t.ctx, loadPeriod) {
-		t.inbox.post(func(p *plan.Planner, _ coflow.Time) {
+		t.inbox.post(func(p *plan.Planner, now coflow.Time) {
+			t.load.delay = p.ReportDelay(now)
+			t.intake.delay.Store(int64(t.load.delay))
 			t.deferReports.Store(t.load.leftOver > 0 || float64(t.load.rows) > deferAboveRows*loadPeriod.Seconds())
 			t.counts.plannerBusy.Add(int64(t.load.busy))
 			backoff := t.load.nextBackoff()
@@ -152,7 +158,7 @@ func (t *term) adjustBackoff() {
 			p.SetBackoff(backoff)
 			t.backlogLock.Unlock()
 			if t.load.overloaded() && backoff > minBackoff && time.Since(warned) > time.Minute {
-				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", backoff)
+				t.log.Warn("the planner is overloaded, and asks agents to report less often", "gap", backoff, "reports_queue_for", t.load.delay)
 				warned = time.Now()
 			}
 		})

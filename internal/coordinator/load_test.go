@@ -29,6 +29,15 @@ func TestTheBackoffFollowsTheBacklog(t *testing.T) {
 	}
 }
 
+func TestAnIdlePlannerBacksOffWhileItsReportsComeLate(t *testing.T) {
+	e := plannerLoad{delay: lateReports}
+	for i, want := range []time.Duration{0, 0, 32, 48} {
+		if backoff := e.nextBackoff(); backoff != want*time.Millisecond {
+			t.Fatalf("review %d asks for %v, want %d ms", i, backoff, want)
+		}
+	}
+}
+
 func TestAnIdlePlannerIsNotBehind(t *testing.T) {
 	e := plannerLoad{backoff: minBackoff}
 	for i := range 5 {

@@ -62,6 +62,7 @@ type host struct {
 
 	// The last report was made after madeAfter, however late it was read. The planner has what the host had received by countedUpTo.
 	madeAfter, countedUpTo coflow.Time
+	transit                transit
 
 	// The clocks do not agree, so leases date the reports: one that names markerLease was made after markerAt, when that
 	// lease left. The newest report is known to have been made after freshAt.

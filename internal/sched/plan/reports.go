@@ -52,6 +52,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	h.synced = r.Full || h.synced && r.Seq == h.seq+1
 	h.seq = r.Seq
 	s.planner.dateCounts(now, h, r)
+	h.noteTransit(now)
 	h.answers = r.SentAt
 	h.heardAt = now
 	h.floor, h.isLeaky = r.Floor, r.InPlaceFault
