@@ -38,6 +38,17 @@ const (
 	Unverified = coflow.Unverified // no loss is known that the job has not accepted, but the evidence for Complete is missing
 )
 
+// An Urgency orders a coflow among the large ones of its own tenant. It gains nothing against another tenant's, and small
+// coflows go first whatever theirs is. The zero value stands for Normal.
+type Urgency string
+
+// The urgencies.
+const (
+	Urgent     Urgency = "urgent"
+	Normal     Urgency = "normal"
+	Background Urgency = "background"
+)
+
 // Withheld is a Coflow's Service while a new leader has yet to hear hosts that may know more of it. Ask again later.
 const Withheld = coflow.Withheld
 
@@ -59,6 +70,8 @@ type Coflow struct {
 	// Job is that of the Registration. Expected is what its earlier runs led the scheduler to expect, or 0.
 	Job      string `json:"job,omitempty"`
 	Expected int64  `json:"expected_bytes,omitempty"`
+
+	Urgency Urgency `json:"urgency,omitempty"` // empty if it is normal
 
 	// AcceptBroken says that the seal has that word, so its job takes Unverified for a success.
 	AcceptBroken bool `json:"accept_broken,omitempty"`
@@ -93,6 +106,8 @@ type Registration struct {
 	// Job names what recurs, such as "daily-etl/stage-3", within the tenant. A job whose last runs were all large has its
 	// coflows demoted sooner, which lets others finish first. It is optional, and promises nothing about this run.
 	Job string
+	// Urgency is fixed by the first registration of a name, until Client.SetUrgency changes it.
+	Urgency Urgency
 	// Hosts names where the job expects to send or receive. It is only a hint.
 	Hosts []string
 	// Entrances registers the coflow for connections, if it names any host. The ticket then opens them on every host, with no leader.
@@ -119,6 +134,12 @@ type Registration struct {
 	Provisional bool
 }
 
+// SetUrgency changes a running or queued coflow's. If it has ended, the result tells how.
+func (c *Client) SetUrgency(ctx context.Context, id ID, urgency Urgency) (Coflow, error) {
+	request := &apiv1.SetUrgencyRequest{Id: uint64(id), Urgency: string(urgency)}
+	return c.callAbout(ctx, id, apiv1.CoflowServiceSetUrgencyProcedure, request, new(apiv1.SetUrgencyResponse))
+}
+
 // NewCaller draws a number for Registration.Caller and Seal.Caller.
 func NewCaller() uint64 { return mathrand.Uint64() | 1 }
 
@@ -126,6 +147,7 @@ func (r Registration) request() *apiv1.RegisterRequest {
 	request := &apiv1.RegisterRequest{
 		Name:        cmp.Or(r.Name, rand.Text()),
 		Job:         r.Job,
+		Urgency:     string(r.Urgency),
 		Hosts:       r.Hosts,
 		Entrances:   r.Entrances,
 		Caller:      r.Caller,
@@ -394,6 +416,7 @@ func coflowOf(cf *apiv1.Coflow) Coflow {
 		EndedAt:      when(cf.GetEndedAt()),
 
 		Job:                 cf.GetJob(),
+		Urgency:             Urgency(cf.GetUrgency()),
 		Expected:            cf.GetExpectedBytes(),
 		AcceptBroken:        cf.GetAcceptBroken(),
 		ServiceIsLowerBound: cf.GetServiceIsLowerBound(),

@@ -31,6 +31,11 @@ func RunOf(job string) CoflowOption {
 	return CoflowOption{func(o *blockOptions) { o.Job = job }}
 }
 
+// WithUrgency orders the coflow among its tenant's large ones.
+func WithUrgency(urgency Urgency) CoflowOption {
+	return CoflowOption{func(o *blockOptions) { o.Urgency = urgency }}
+}
+
 // Unshared says that the block's name is new and its own, so that it starts as soon as one with no name; see Registration.Provisional.
 func Unshared() CoflowOption {
 	return CoflowOption{func(o *blockOptions) { o.Provisional = true }}

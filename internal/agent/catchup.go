@@ -91,9 +91,7 @@ func (a *Agent) learnSetup(now coflow.Time) {
 	a.core.Learn(now, host.Setup{Version: d.Version, Settings: d.Settings.On(self.Mode), Capacity: capacity})
 	a.core.LearnRacks(d.All())
 	a.core.Usage().LearnForks(d.Forks)
-	for _, t := range d.Tenants {
-		a.core.LearnWeight(now, d.Version, t.Tenant, t.Weight)
-	}
+	a.core.LearnTenants(now, d.Version, d.Tenants)
 }
 
 // takePeersDirectory adopts a directory that a peer has passed on, unless a lease has come meanwhile.

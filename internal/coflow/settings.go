@@ -1,6 +1,7 @@
 package coflow
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,7 +48,16 @@ type Settings struct {
 	Scale  float64       // divides the byte thresholds, for running a workload on slower links
 	Lease  time.Duration // a lease's lifetime
 	Mode   Mode          // in a lease, that of its host
+	// ShareLag is how far a tenant may fall behind its weighted share, in time of the port, before its large coflows go before
+	// other tenants'. It is 0 for DefaultShareLag.
+	ShareLag time.Duration
 }
+
+// DefaultShareLag leaves shuffles of up to about that length to least attained service. See journal/decisions/weights-that-divide.md.
+const DefaultShareLag = 500 * time.Millisecond
+
+// Lag is the ShareLag in force.
+func (s Settings) Lag() time.Duration { return cmp.Or(s.ShareLag, DefaultShareLag) }
 
 // DefaultSettings serve every workload.
 func DefaultSettings() Settings {
@@ -67,6 +77,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("scale is %g: set it between 0.01 and 100000000, or to 1 outside tests", s.Scale)
 	case s.Lease < time.Second || s.Lease > time.Minute:
 		return fmt.Errorf("lease lifetime is %v: set it between 1s and 1m, well over a failover", s.Lease)
+	case s.Lag() < 100*time.Millisecond || s.Lag() > time.Hour:
+		return fmt.Errorf("the share lag is %v: set it between 100ms and 1h, or to 0 for %v", s.ShareLag, DefaultShareLag)
 	}
 	return nil
 }

@@ -91,6 +91,7 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 			update(&settings.Slice, given.Slice)
 			update(&settings.Scale, given.Scale)
 			updateDuration(&settings.Lease, given.Lease)
+			updateDuration(&settings.ShareLag, given.ShareLag)
 			if given.Policy != nil {
 				settings.Policy, err = coflow.ParsePolicy(*given.Policy)
 				if err != nil {
@@ -116,6 +117,9 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 			updateDuration(&limits.ExpireHosts, given.ExpireHosts)
 			updateDuration(&limits.RemoveHosts, given.RemoveHosts)
 		}
+		if change.Settings.Slice > old.Settings.Slice && change.Settings.Validate() == nil {
+			return s.checkBounds(old, change)
+		}
 		return nil
 	})
 	if err != nil {
@@ -140,16 +144,30 @@ func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantReq
 	setup, err := s.applyChange(ctx, "set tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		t, known := old.TenantNamed(request.Name)
 		if !known {
-			if err := trust.CheckName(request.Name); err != nil {
+			if err := trust.CheckTenantName(request.Name); err != nil {
 				return invalid("tenant: %v", err)
 			}
 			t = registry.Tenant{ID: old.NextTenant(), Name: request.Name, Weight: 1}
+			department, isTeam := coflow.DepartmentOf(t.Name)
+			if _, known := old.TenantNamed(department); isTeam && !known {
+				change.Tenants = []registry.Tenant{{ID: t.ID, Name: department, Weight: 1}}
+				t.ID++
+			}
 		}
 		update(&t.Weight, request.Weight)
 		updateCount(&t.MaxActive, request.MaxActive)
 		updateCount(&t.MaxQueued, request.MaxQueued)
-		change.Tenants = []registry.Tenant{t}
-		return nil
+		was := t.Bounds
+		updatePortRate(&t.Min, request.Min)
+		updatePortRate(&t.Cap, request.Cap)
+		change.Tenants = append(change.Tenants, t)
+		if err := t.Bounds.Validate(); err != nil {
+			return invalid("tenant %q: %v", t.Name, err)
+		}
+		if t.Bounds == was || t.Bounds == (coflow.Bounds{}) { // The others may have stopped fitting, when a slow host joined.
+			return nil
+		}
+		return s.checkBounds(old, change)
 	})
 	if err != nil {
 		return nil, err
@@ -172,8 +190,14 @@ func tenantNamed(s *registry.Setup, name string) (registry.Tenant, error) {
 func (s adminService) RemoveTenant(ctx context.Context, request *apiv1.RemoveTenantRequest) (*apiv1.RemoveTenantResponse, error) {
 	_, err := s.applyChange(ctx, "removed tenant "+request.Name, func(old *registry.Setup, change *registry.Configure) error {
 		t, err := tenantNamed(old, request.Name)
+		if err != nil {
+			return err
+		}
 		change.RemoveTenants = []coflow.Tenant{t.ID}
-		return err
+		if err := coflow.CheckDepartments(old.TenantsAfter(*change)); err != nil {
+			return fmt.Errorf("%w: %v: remove its teams first", registry.ErrConflict, err)
+		}
+		return nil
 	})
 	return &apiv1.RemoveTenantResponse{}, err
 }

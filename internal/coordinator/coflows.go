@@ -198,11 +198,12 @@ func (c call) admit(request *apiv1.RegisterRequest, done reply) {
 		if unknownHost != nil { // The host may have joined since the first look-up.
 			hosts, unknownHost = hostsNamed(r.Setup(), request.Hosts)
 		}
+		urgency, unknownUrgency := parseUrgency(request.Urgency)
 		reg := registry.Register{
 			Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Continues: request.Continues,
-			Job: request.Job, Entrances: entrances, Caller: request.Caller, Generation: generation,
+			Job: request.Job, Urgency: urgency, Entrances: entrances, Caller: request.Caller, Generation: generation,
 		}
-		if err := cmp.Or(unknownHost, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
+		if err := cmp.Or(unknownHost, unknownUrgency, r.Check(wallTime(), reg), r.RoomForHosts(reg)); err != nil {
 			return registry.Coflow{}, nil, err
 		}
 		return registry.Coflow{}, reg, nil
@@ -528,7 +529,7 @@ func (c *Coordinator) show(cf registry.Coflow, err error) (*apiv1.Coflow, error)
 		Sealed: cf.Sealed, Tunnels: cf.Tunnels, Flows: cf.Flows, Width: cf.Width, ServiceBytes: int64(cf.Service), InheritedBytes: int64(cf.Inherited),
 		RegisteredAt: when(cf.RegisteredAt), AdmittedAt: when(cf.AdmittedAt), EndedAt: when(cf.EndedAt),
 		ServiceIsLowerBound: cf.ServiceIsLowerBound(), AcceptBroken: cf.AcceptBroken, Inferred: cf.ID.Inferred(),
-		Job: cf.Job, ExpectedBytes: int64(cf.Expected), ServiceInDoubt: doubt, SavedBytes: int64(saved),
+		Job: cf.Job, Urgency: cf.Urgency.Name(), ExpectedBytes: int64(cf.Expected), ServiceInDoubt: doubt, SavedBytes: int64(saved),
 	}, nil
 }
 

@@ -33,11 +33,12 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	}
 	hosts, _ := hostsNamed(setup, request.Hosts) // The ticket holds even if one of the stated hosts has left since.
 	entrances, unknown := hostsNamed(setup, request.Entrances)
+	urgency, unknownUrgency := parseUrgency(request.Urgency)
 	reg := registry.Register{
 		ID: claims.Coflow, Tenant: tenant, Name: request.Name, Hosts: hosts, Idle: request.IdleTimeout.AsDuration(), Entrances: entrances,
-		Caller: request.Caller, Turnover: plan.Turnover(claims.Turnover), Arrival: claims.Arrival, Job: request.Job,
+		Caller: request.Caller, Turnover: plan.Turnover(claims.Turnover), Arrival: claims.Arrival, Job: request.Job, Urgency: urgency,
 	}
-	if err := cmp.Or(err, unknown, reg.Validate()); err != nil {
+	if err := cmp.Or(err, unknown, unknownUrgency, reg.Validate()); err != nil {
 		done(registry.Coflow{}, err)
 		return
 	}

@@ -37,6 +37,7 @@ func seed(file *config.Cluster) registry.Configure {
 	for i, t := range file.Tenants {
 		c.Tenants = append(c.Tenants, registry.Tenant{
 			ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight, MaxActive: t.MaxActive, MaxQueued: t.MaxQueued, Tokens: stored(t.Tokens),
+			Bounds: t.Bounds(),
 		})
 	}
 	for _, h := range file.Hosts {
@@ -204,9 +205,7 @@ func (c *Coordinator) directory() wire.Directory {
 			NameInDNS: h.NameInDNS, Rack: h.Rack, Uplink: uplinks[h.Rack], Released: h.Released, Latecomer: latecomers[h.ID],
 		})
 	}
-	for _, t := range s.Tenants {
-		d.Tenants = append(d.Tenants, wire.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight})
-	}
+	d.Tenants = s.TenantEntries()
 	var err error
 	d.Signature, err = c.node.Trust.SignDirectory(d.Signed())
 	if err != nil {

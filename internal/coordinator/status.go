@@ -163,7 +163,7 @@ func (c *Coordinator) showTenant(s *registry.Setup, t registry.Tenant) *apiv1.Te
 	active, queued := s.LimitsOf(t)
 	return &apiv1.Tenant{
 		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight, MaxActive: uint32(active), MaxQueued: uint32(queued),
-		TokenIds: tokenIDs(t.Tokens), Coflows: showCounts(c.CountsOf(t.ID)),
+		TokenIds: tokenIDs(t.Tokens), Coflows: showCounts(c.CountsOf(t.ID)), Min: showPortRate(t.Min), Cap: showPortRate(t.Cap),
 	}
 }
 
@@ -179,7 +179,10 @@ func showCounts(n registry.Counts) *apiv1.Counts {
 }
 
 func showSettings(s coflow.Settings) *apiv1.Settings {
-	return &apiv1.Settings{Policy: new(s.Policy.String()), Slice: &s.Slice, Scale: &s.Scale, Lease: durationpb.New(s.Lease), Mode: new(s.Mode.String())}
+	return &apiv1.Settings{
+		Policy: new(s.Policy.String()), Slice: &s.Slice, Scale: &s.Scale, Lease: durationpb.New(s.Lease), Mode: new(s.Mode.String()),
+		ShareLag: durationpb.New(s.Lag()),
+	}
 }
 
 func showLimits(l registry.Limits) *apiv1.Limits {

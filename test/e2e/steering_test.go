@@ -17,12 +17,12 @@ import (
 )
 
 // Two coflows meet at one port. The scale moves both down to the lowest queue, where ann's is first and bob's has only the
-// slice. Each step is measured from one second after its command, and its bounds leave out the step before.
+// slice while weights are kept from dividing the rest. Each step is measured from one second after its command, and its bounds leave out the step before.
 // The coflows have one sender, or on a noisy machine bob would be paid the whole slice whenever only ann's was suspected.
 func TestSteeringReachesRunningCoflows(t *testing.T) {
 	testenv.Long(t)
 	s, lone := newSite(t), newYardstick(t)
-	s.admin(t, "settings --scale 64000000")
+	s.admin(t, "settings --scale 64000000 --share-lag 1h")
 	s.admin(t, "host set h0 --capacity 1Gbps") // so that only h2's port decides
 	ann := s.startBulkFlow(t, "ann", 0, 2)
 	time.Sleep(time.Second)

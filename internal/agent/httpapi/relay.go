@@ -85,6 +85,7 @@ type object = map[string]any
 type registration struct {
 	Name      string `json:"name"`
 	Job       string `json:"job"`
+	Urgency   string `json:"urgency"`
 	Continues string `json:"continues"`
 	IdleMs    uint32 `json:"idle_ms"`
 	Caller    uint64 `json:"caller"`
@@ -126,7 +127,8 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	}
 	by, idle, here := credentialOf(ctx), time.Duration(r.IdleMs)*time.Millisecond, []string{s.node.Self.Name}
 	young := cmp.Or(s.home.Unsaved(by, r.Name, 0), s.home.Admit(by, &apiv1.RegisterRequest{
-		Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller, Provisional: r.Provisional,
+		Name: r.Name, Job: r.Job, Urgency: r.Urgency, Continues: r.Continues, IdleTimeout: durationpb.New(idle), Entrances: here, Caller: r.Caller,
+		Provisional: r.Provisional,
 	}))
 	// The log must know of a second caller before that has the ticket.
 	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(young) {
@@ -135,7 +137,9 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
 		return nil, err
 	}
-	cf, err := caller.TryRegister(ctx, client.Registration{Name: r.Name, Job: r.Job, Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller})
+	cf, err := caller.TryRegister(ctx, client.Registration{
+		Name: r.Name, Job: r.Job, Urgency: client.Urgency(r.Urgency), Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller,
+	})
 	switch {
 	case err != nil:
 		return nil, err

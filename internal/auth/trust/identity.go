@@ -53,6 +53,18 @@ func CheckName(name string) error {
 	return nil
 }
 
+// CheckTenantName is CheckName for a tenant, which may be a team: its department's name, a slash and its own.
+func CheckTenantName(name string) error {
+	department, team, isTeam := strings.Cut(name, "/")
+	if !isTeam {
+		return CheckName(name)
+	}
+	if !validName.MatchString(department) || !validName.MatchString(team) || len(name) > 253 {
+		return fmt.Errorf("%q is not a valid name: a team's is like data/etl, with one slash between two names, and at most 253 bytes", name)
+	}
+	return nil
+}
+
 const uriScheme = "shufflefair"
 
 // uri is the identity as it stands in a certificate: shufflefair:CLUSTER/ROLE/NAME/HOST, and then /BRANCH unless that is 0.

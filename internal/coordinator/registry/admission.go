@@ -70,7 +70,8 @@ func (r *Refusal) Error() string {
 type Register struct {
 	Tenant    coflow.Tenant
 	Name      string
-	Job       string        // the name of what recurs, if any; see jobs.go
+	Job       string // the name of what recurs, if any; see jobs.go
+	Urgency   coflow.Urgency
 	Hosts     []coflow.Host // where the job expects to send or receive, if it knows
 	Idle      time.Duration // replaces Limits.IdleFor, unless 0
 	Continues string        // the name of a coflow whose attained service this one inherits, if it is still kept
@@ -102,6 +103,8 @@ func (reg Register) Validate() error {
 		return fmt.Errorf("%w name: give 1 to %d bytes of printable text, unique among your coflows", ErrInvalid, MaxName)
 	case reg.Idle < 0 || reg.Idle > MaxIdle:
 		return fmt.Errorf("%w idle timeout %v: give at most %v", ErrInvalid, reg.Idle, MaxIdle)
+	case reg.Urgency >= coflow.Urgencies:
+		return checkUrgency(reg.Urgency)
 	case reg.Job != "":
 		return validateJob(reg.Job)
 	}
@@ -194,7 +197,7 @@ func (r *Registry) add(now coflow.Time, a *tenantState, reg Register) *record {
 		c.Arrival = r.clock
 	}
 	r.addFirstCaller(c, reg)
-	c.Job, c.Expected = reg.Job, a.jobs.expect(reg.Job)
+	c.Job, c.Expected, c.Urgency = reg.Job, a.jobs.expect(reg.Job), reg.Urgency
 	r.raiseService(now, c, reg.Service)
 	c.live.progress.WithSums = reg.Service
 	if earlier := a.named(reg.Continues); earlier != nil {
@@ -290,6 +293,7 @@ func (r *Registry) announce(c *record, inherited bool) {
 		Ticket:    r.setup.Ticket(c.Coflow),
 		Hosts:     c.live.hosts,
 		Expected:  c.Expected,
+		Urgency:   c.Urgency,
 		Idle:      c.live.idle,
 		Progress:  progress,
 		Inherited: inherited,

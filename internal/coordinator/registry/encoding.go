@@ -38,6 +38,10 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Cancel{Cancel: &storev1.Cancel{
 			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Reason: c.Reason,
 		}}
+	case SetUrgency:
+		out.Kind = &storev1.Command_SetUrgency{SetUrgency: &storev1.SetUrgency{
+			Tenant: uint32(c.By.Tenant), Admin: c.By.Admin, Coflow: uint64(c.Coflow), Urgency: uint32(c.Urgency),
+		}}
 	case Starts:
 		out.Kind = &storev1.Command_Starts{Starts: &storev1.Starts{All: each(c, encodeStart)}}
 	case Absent:
@@ -131,6 +135,9 @@ func (d *decoder) command(in *storev1.Command) Command {
 	case *storev1.Command_Cancel:
 		c := kind.Cancel
 		return Cancel{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Reason: c.Reason}
+	case *storev1.Command_SetUrgency:
+		c := kind.SetUrgency
+		return SetUrgency{By: Caller{coflow.Tenant(c.Tenant), c.Admin}, Coflow: coflow.ID(c.Coflow), Urgency: narrow[coflow.Urgency](d, c.Urgency)}
 	case *storev1.Command_End:
 		return End(each(kind.End.Endings, d.ending))
 	case *storev1.Command_Checkpoint:

@@ -17,6 +17,7 @@ import (
 //	when it was registered, admitted and ended, each as a signed step from the time before
 //	name, job, reason
 //	how many entrances, and each
+//	only if a flag says so: its urgency
 //	only if a flag says so: how many hosts its count has settled without, and each
 
 const (
@@ -26,17 +27,22 @@ const (
 	endedAcceptBroken
 	endedHasEntrance
 	endedWithout
+	endedWithUrgency
 )
 
 func timeOf(a coflow.Arrival) coflow.Time { return coflow.Time(a) * time.Microsecond }
 
 func appendEnded(dst []byte, c *record) []byte {
-	dst = appendNumbers(dst, uint64(c.State), bitsOf(c.LowerBound, c.Sealed, c.Tunnels, c.AcceptBroken, c.HasEntrance, len(c.without) > 0), uint64(c.ID), uint64(c.Arrival),
+	flags := bitsOf(c.LowerBound, c.Sealed, c.Tunnels, c.AcceptBroken, c.HasEntrance, len(c.without) > 0, c.Urgency != coflow.Normal)
+	dst = appendNumbers(dst, uint64(c.State), flags, uint64(c.ID), uint64(c.Arrival),
 		uint64(c.Width), c.Flows, uint64(c.Service), uint64(c.Busiest), uint64(c.Inherited), uint64(c.Expected), c.digest)
 	for _, step := range [...]time.Duration{c.RegisteredAt - timeOf(c.Arrival), c.AdmittedAt - c.RegisteredAt, c.EndedAt - c.AdmittedAt} {
 		dst = binary.AppendVarint(dst, int64(step))
 	}
 	dst = appendList(appendTexts(dst, c.Name, c.Job, c.Reason), c.entrances)
+	if c.Urgency != coflow.Normal {
+		dst = appendNumbers(dst, uint64(c.Urgency))
+	}
 	if len(c.without) > 0 {
 		dst = appendList(dst, c.without)
 	}
@@ -56,6 +62,9 @@ func (u *unpacker) ended(tenant coflow.Tenant) (c record) {
 	c.EndedAt = c.AdmittedAt + u.step()
 	c.Name, c.Job, c.Reason = u.text(), u.text(), u.text()
 	c.entrances = unpackList[coflow.Host](u)
+	if flags&endedWithUrgency != 0 {
+		c.Urgency = coflow.Urgency(u.upTo(math.MaxUint8))
+	}
 	if flags&endedWithout != 0 {
 		c.without = unpackList[coflow.Host](u)
 	}

@@ -23,6 +23,9 @@ const (
 	packedEnd
 	packedCheckpoint
 	packedSealOfAttempts = 20 // its attempts, and then as packedSeal
+	// These two are as packedRegister and packedRedeem, and then have the urgency.
+	packedRegisterWithUrgency = 30
+	packedRedeemWithUrgency   = 31
 )
 
 // appendPackedCommand returns nil for a command that is not packed.
@@ -30,11 +33,18 @@ func appendPackedCommand(dst []byte, now coflow.Time, command Command) []byte {
 	begin := func(kind uint64, estimate int) []byte {
 		return appendNumbers(slices.Grow(dst, 48+estimate), 0, kind, uint64(now))
 	}
+	register := func(c Register, plain, withUrgency uint64) []byte {
+		estimate := 96 + len(c.Name) + 3*len(c.Hosts)
+		if c.Urgency != coflow.Normal {
+			return appendNumbers(appendRegister(begin(withUrgency, estimate), c), uint64(c.Urgency))
+		}
+		return appendRegister(begin(plain, estimate), c)
+	}
 	switch c := command.(type) {
 	case Register:
-		return appendRegister(begin(packedRegister, 96+len(c.Name)+3*len(c.Hosts)), c)
+		return register(c, packedRegister, packedRegisterWithUrgency)
 	case Redeem:
-		return appendRegister(begin(packedRedeem, 96+len(c.Name)+3*len(c.Hosts)), Register(c))
+		return register(Register(c), packedRedeem, packedRedeemWithUrgency)
 	case Seal:
 		if len(c.Seal.Attempts) > 0 {
 			return appendSeal(appendList(begin(packedSealOfAttempts, 0), encodeAttempts(c.Seal.Attempts)), c)
@@ -57,6 +67,10 @@ func (d *decoder) packedCommand(body []byte) (now coflow.Time, command Command) 
 		command = u.register()
 	case packedRedeem:
 		command = Redeem(u.register())
+	case packedRegisterWithUrgency:
+		command = u.registerWithUrgency()
+	case packedRedeemWithUrgency:
+		command = Redeem(u.registerWithUrgency())
 	case packedSeal:
 		command = u.seal()
 	case packedSealOfAttempts:
@@ -101,6 +115,12 @@ func (u *unpacker) register() Register {
 	for i := range c.Asked {
 		c.Asked[i] = Reading{u.number(), coflow.Time(u.number())}
 	}
+	return c
+}
+
+func (u *unpacker) registerWithUrgency() Register {
+	c := u.register()
+	c.Urgency = coflow.Urgency(u.upTo(math.MaxUint8))
 	return c
 }
 

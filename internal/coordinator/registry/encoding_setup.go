@@ -16,7 +16,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts), Branch: uint64(c.Branch),
 	}
 	if s := c.Settings; s != nil {
-		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), Mode: uint32(s.Mode)}
+		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), ShareLag: int64(s.ShareLag), Mode: uint32(s.Mode)}
 	}
 	if l := c.Limits; l != nil {
 		out.Limits = &storev1.Limits{
@@ -57,7 +57,7 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	}
 	if s := in.Settings; s != nil {
 		c.Settings = &coflow.Settings{
-			Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease),
+			Policy: narrow[coflow.Policy](d, s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease), ShareLag: time.Duration(s.ShareLag),
 			Mode: narrow[coflow.Mode](d, s.Mode),
 		}
 	}
@@ -144,6 +144,7 @@ func encodeTenant(t Tenant) *storev1.Tenant {
 	return &storev1.Tenant{
 		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight,
 		MaxActive: int64(t.MaxActive), MaxQueued: int64(t.MaxQueued), Tokens: each(t.Tokens, encodeToken),
+		MinRate: float64(t.Min.Rate), MinPart: t.Min.Part, CapRate: float64(t.Cap.Rate), CapPart: t.Cap.Part,
 	}
 }
 
@@ -151,6 +152,10 @@ func (d *decoder) tenant(t *storev1.Tenant) Tenant {
 	return Tenant{
 		ID: coflow.Tenant(t.Id), Name: t.Name, Weight: t.Weight,
 		MaxActive: int(t.MaxActive), MaxQueued: int(t.MaxQueued), Tokens: each(t.Tokens, d.token),
+		Bounds: coflow.Bounds{
+			Min: coflow.PortRate{Rate: coflow.Rate(t.MinRate), Part: t.MinPart},
+			Cap: coflow.PortRate{Rate: coflow.Rate(t.CapRate), Part: t.CapPart},
+		},
 	}
 }
 

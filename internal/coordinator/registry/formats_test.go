@@ -60,6 +60,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Fence](t, "fence")
 	pinCommand[Seal](t, "seal")
 	pinCommand[Cancel](t, "cancel")
+	pinCommand[SetUrgency](t, "set-urgency")
 	pinCommand[End](t, "end")
 	pinCommand[Checkpoint](t, "checkpoint")
 	pinExample(t, "packed-checkpoint", usualCheckpoint())

@@ -27,7 +27,8 @@ type Coflow struct {
 	ID         coflow.ID
 	Tenant     coflow.Tenant
 	Name       string
-	Job        string       // See Register.
+	Job        string // See Register.
+	Urgency    coflow.Urgency
 	Expected   coflow.Bytes // by its job's earlier runs, or 0
 	State      coflow.State
 	Reason     string       // why it was cancelled, has failed or is unverified

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -121,7 +122,7 @@ func (r *Registry) takeTerms(a *tenantState, c *record, reg Register) {
 // rename gives an adopted coflow the name, the caller and the entrances of its registration.
 func (r *Registry) rename(a *tenantState, c *record, reg Register) {
 	delete(a.unfinished, c.Name)
-	c.Name, c.Job, c.charged = reg.Name, reg.Job, nil
+	c.Name, c.Job, c.Urgency, c.charged = reg.Name, reg.Job, cmp.Or(c.Urgency, reg.Urgency), nil
 	if c.State.Ended() {
 		r.amendEnded(c.ID, func(record) record { return *c })
 		return

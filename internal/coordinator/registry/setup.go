@@ -23,6 +23,19 @@ type Tenant struct {
 	Weight               float64
 	MaxActive, MaxQueued int // 0 for the cluster's Limits
 	Tokens               []TokenHash
+	coflow.Bounds
+}
+
+func (t Tenant) entry() coflow.TenantEntry {
+	return coflow.TenantEntry{Tenant: t.ID, Name: t.Name, Weight: t.Weight, Bounds: t.Bounds}
+}
+
+// TenantEntries is what hosts must know of the tenants.
+func (s *Setup) TenantEntries() []coflow.TenantEntry { return each(s.Tenants, Tenant.entry) }
+
+// TenantsAfter is what TenantEntries would return after a change.
+func (s *Setup) TenantsAfter(c Configure) []coflow.TenantEntry {
+	return each(amend(s.Tenants, c.Tenants, c.RemoveTenants), Tenant.entry)
 }
 
 // A Host is one entry in the directory of agents.
@@ -390,7 +403,7 @@ func (t Tenant) validate() error {
 	case t.MaxActive < 0 || t.MaxQueued < 0:
 		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the cluster's")
 	}
-	return nil
+	return t.Bounds.Validate()
 }
 
 var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)

@@ -269,7 +269,7 @@ func encodeRecord(r *record) *storev1.Coflow {
 		Inherited: int64(r.Inherited), Service: int64(r.Service), Busiest: int64(r.Busiest), Sealed: r.Sealed, Tunnels: r.Tunnels, Flows: r.Flows,
 		RegisteredAt: int64(r.RegisteredAt), AdmittedAt: int64(r.AdmittedAt), EndedAt: int64(r.EndedAt), SealDigest: r.digest,
 		Entrances: convert[uint32](r.entrances), LowerBound: r.LowerBound, AcceptBroken: r.AcceptBroken, Arrival: uint64(r.Arrival),
-		Job: r.Job, Expected: int64(r.Expected),
+		Job: r.Job, Expected: int64(r.Expected), Urgency: uint32(r.Urgency),
 	}
 	if l := r.live; l != nil {
 		out.Unfinished = &storev1.Unfinished{
@@ -293,6 +293,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		Inherited:    coflow.Bytes(in.Inherited), Service: coflow.Bytes(in.Service), Busiest: coflow.Bytes(in.Busiest),
 		RegisteredAt: coflow.Time(in.RegisteredAt), AdmittedAt: coflow.Time(in.AdmittedAt), EndedAt: coflow.Time(in.EndedAt),
 		LowerBound: in.LowerBound, Arrival: coflow.Arrival(in.Arrival), HasEntrance: len(in.Entrances) > 0, Job: in.Job, Expected: coflow.Bytes(in.Expected),
+		Urgency: narrow[coflow.Urgency](d, in.Urgency),
 	}}
 	if u := in.Unfinished; u != nil {
 		r.live = &liveState{hosts: convert[coflow.Host](u.Hosts), idle: time.Duration(u.Idle), seal: d.seal(u.Seal), progress: d.progress(u.Progress)}

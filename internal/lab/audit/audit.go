@@ -95,12 +95,26 @@ func (a *Audit) Settle() {
 
 // Finish takes the rest of the record and gives the verdicts. No event may follow.
 func (a *Audit) Finish(end coflow.Time, history *record.History) report.Findings {
-	a.run.End = end
+	a.run.End = min(end, a.lastMoment())
+	history.Calls = slices.DeleteFunc(history.Calls, func(c record.Call) bool { return c.Start > a.lastMoment() })
+	for i := range history.Calls {
+		if c := &history.Calls[i]; c.End > a.lastMoment() {
+			c.End, c.Result = a.lastMoment(), record.Unanswered
+		}
+	}
 	a.history = history
 	a.closeHosts()
 	m := newMerge(a.run, a.digests, history)
 	m.searchLimit = a.searchLimit
 	return m.findings()
+}
+
+// lastMoment is when the run was cut short, or Never.
+func (a *Audit) lastMoment() coflow.Time {
+	if a.run.Until == 0 {
+		return coflow.Never
+	}
+	return a.run.Start + a.run.Until
 }
 
 func (a *Audit) closeHosts() {
@@ -163,7 +177,7 @@ var lasting = []trace.Kind{trace.Started, trace.Leased, trace.Observing, trace.E
 func (a *Audit) replay(dir string, clock record.Clock, since coflow.Time) error {
 	settled := always
 	return record.Replay(dir, func(h coflow.Host, e *trace.Event) error {
-		if e.At < since && !slices.Contains(lasting, e.Kind) {
+		if e.At < since && !slices.Contains(lasting, e.Kind) || clock.ToRun(e.At) > a.lastMoment() {
 			return nil
 		}
 		if int(max(h, e.Peer)) >= a.run.Hosts {

@@ -95,7 +95,12 @@ func (m *merge) weightOn(hosts []coflow.Host, tenant int, choose func([]float64)
 
 // sliceOn returns the hosts that deal a port's slice, and follows the least that this can be, in bytes a second.
 func (m *merge) sliceOn(port int) (hosts []coflow.Host, slice timeline) {
-	var capacity timeline
+	hosts, capacity := m.capacityOf(port)
+	return hosts, m.inForce(hosts, setting{name: record.Slice}, m.run.Slice, slices.Min).times(capacity)
+}
+
+// capacityOf is sliceOn for the whole port.
+func (m *merge) capacityOf(port int) (hosts []coflow.Host, capacity timeline) {
 	if rack := m.rackOf(port); rack < 0 {
 		hosts = []coflow.Host{coflow.Host(port / 2)}
 		capacity = m.inForce(hosts, setting{name: record.Capacity, host: hosts[0]}, float64(m.run.Capacity), slices.Min)
@@ -106,7 +111,7 @@ func (m *merge) sliceOn(port int) (hosts []coflow.Host, slice timeline) {
 		declared := m.inForce(hosts, setting{name: record.Uplink, rack: rack}, float64(m.run.Racks.Uplink), slices.Min)
 		capacity = declared.with(m.uplinkOf(rack), math.Min)
 	}
-	return hosts, m.inForce(hosts, setting{name: record.Slice}, m.run.Slice, slices.Min).times(capacity)
+	return hosts, capacity
 }
 
 // uplinkOf follows the true capacity of a rack's ports.

@@ -23,6 +23,8 @@ type portLoad struct {
 	changes []change
 	// reserved is, for each tenant that has a flow here, the slice in bytes a second times the tenant's weight.
 	reserved map[int]timeline
+	// Likewise, own is what the tenant is owed beside that, and most bounds the two together.
+	own, most map[int]timeline
 }
 
 // A change is one flow's backlog starting or stopping on a port, or a tenant's new weight.
@@ -56,13 +58,27 @@ func (m *merge) portName(port int) string {
 	return fmt.Sprintf("%v port of host %d", coflow.Side(port%2), port/2)
 }
 
-// checkShares checks tenant_share on every port, and sums up what each tenant was owed and got.
+// checkShares checks tenant_share and the minimums on every port, and sums up what each tenant was owed of the slice, and got.
 func (m *merge) checkShares() map[string]report.Share {
+	for _, minimum := range m.minimumPromises() {
+		m.checkPromise(minimum)
+	}
+	shares := m.checkPromise(m.slicePromise())
+	if m.run.Until > 0 {
+		clear(shares)
+		for tenant, part := range m.partsOfFirstPort() {
+			shares[tenant] = report.Share{Part: new(report.Round(part))}
+		}
+	}
+	return shares
+}
+
+func (m *merge) checkPromise(promised promise) map[string]report.Share {
 	loads := make([]portLoad, 2*(len(m.digests)+m.run.Racks.Count(len(m.digests))))
 	for _, s := range m.coflows {
 		for i := range s.flows {
 			f := &s.flows[i]
-			if f.in == nil || f.tenant < 0 {
+			if f.in == nil || f.tenant < 0 || !promised.covers(f.tenant) {
 				continue
 			}
 			for _, p := range m.portsOf(f) {
@@ -72,11 +88,11 @@ func (m *merge) checkShares() map[string]report.Share {
 			}
 		}
 	}
-	parallel(len(loads), func(p int) { loads[p].trace(m, p) })
+	parallel(len(loads), func(p int) { loads[p].trace(m, promised, p) })
 
 	shares := map[string]report.Share{}
 	parallel(len(loads), func(p int) {
-		l := ledger{merge: m, loads: loads, port: p}
+		l := ledger{merge: m, promise: promised.name, loads: loads, port: p}
 		for flows := loads[p].flows; len(flows) > 0; {
 			tenant := flows[0].tenant
 			n, _ := slices.BinarySearchFunc(flows, tenant+1, func(f *flow, t int) int { return f.tenant - t })
@@ -102,14 +118,18 @@ func (m *merge) checkShares() map[string]report.Share {
 }
 
 // trace works out the port's changes from its flows' backlogs and from the operator's changes.
-func (c *portLoad) trace(m *merge, port int) {
+func (c *portLoad) trace(m *merge, promised promise, port int) {
 	slices.SortStableFunc(c.flows, func(a, b *flow) int { return a.tenant - b.tenant })
-	hosts, slice := m.sliceOn(port)
-	c.reserved = map[int]timeline{}
+	hosts, shared := promised.on(port)
+	c.reserved, c.own, c.most = map[int]timeline{}, map[int]timeline{}, map[int]timeline{}
+	weights := make([]float64, len(m.weights))
 	for _, f := range c.flows {
 		if c.reserved[f.tenant] == nil {
-			c.reserved[f.tenant] = slice.times(m.weightOn(hosts, f.tenant, slices.Min))
-			for _, s := range m.weightOn(hosts, f.tenant, slices.Max)[1:] {
+			c.reserved[f.tenant] = shared.times(promised.weigh(hosts, f.tenant, slices.Min))
+			c.own[f.tenant], c.most[f.tenant] = promised.own(f.tenant, port), m.mostOwed(f.tenant, port)
+			heaviest := promised.weigh(hosts, f.tenant, slices.Max)
+			weights[f.tenant] = heaviest[0].value
+			for _, s := range heaviest[1:] {
 				c.changes = append(c.changes, change{at: s.from, tenant: int32(f.tenant), weight: s.value})
 			}
 		}
@@ -118,7 +138,6 @@ func (c *portLoad) trace(m *merge, port int) {
 		}
 	}
 	slices.SortStableFunc(c.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	weights := slices.Clone(m.weights)
 	backlogged := make([]int32, len(weights))
 	sum := 0.0
 	for i := range c.changes {
@@ -138,16 +157,17 @@ func (c *portLoad) trace(m *merge, port int) {
 
 // A cursor follows one tenant through a port's changes.
 type cursor struct {
-	ahead          []change
-	reserved       timeline
-	tenant         int32
-	weights, flows float64
+	ahead               []change
+	reserved, own, most timeline
+	tenant              int32
+	weights, flows      float64
 }
 
 // cursor starts at a time when the tenant is backlogged on the port.
 func (c *portLoad) cursor(tenant int, at coflow.Time) cursor {
 	past, _ := slices.BinarySearchFunc(c.changes, at+1, func(x change, t coflow.Time) int { return cmp.Compare(x.at, t) })
 	k := cursor{ahead: c.changes[past:], reserved: c.reserved[tenant].since(at), tenant: int32(tenant), weights: 1, flows: 1}
+	k.own, k.most = c.own[tenant].since(at), c.most[tenant].since(at)
 	for _, x := range slices.Backward(c.changes[:past]) {
 		if x.tenant == k.tenant {
 			k.weights = c.changes[past-1].weights
@@ -160,28 +180,32 @@ func (c *portLoad) cursor(tenant int, at coflow.Time) cursor {
 
 // advance moves to a time, and returns that of the next change.
 func (k *cursor) advance(to coflow.Time) coflow.Time {
-	k.reserved = k.reserved.since(to)
+	k.reserved, k.own, k.most = k.reserved.since(to), k.own.since(to), k.most.since(to)
+	next := min(k.reserved.end(0), k.own.end(0), k.most.end(0))
 	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
 		x := &k.ahead[0]
 		if x.at > to {
-			return min(x.at, k.reserved.end(0))
+			return min(x.at, next)
 		}
 		k.weights = x.weights
 		if x.tenant == k.tenant {
 			k.flows = float64(x.flows)
 		}
 	}
-	return k.reserved.end(0)
+	return next
 }
 
 // share is the tenant's, in bytes a second.
-func (k *cursor) share() float64 { return k.reserved[0].value / k.weights }
+func (k *cursor) share() float64 {
+	return min(k.own[0].value+k.reserved[0].value/k.weights, k.most[0].value)
+}
 
 // A ledger holds one tenant's account on one port, by step of the grid.
 type ledger struct {
 	*merge
-	loads []portLoad
-	port  int
+	promise string
+	loads   []portLoad
+	port    int
 
 	owed, delivered, largest []float64 // bytes, bytes, and the largest share in bytes a second
 	unready                  []float64 // of what accrued in the window that begins after the step, the bytes that never waited in it
@@ -233,8 +257,8 @@ func (l *ledger) check(tenant int, flows []*flow) (t tally, share report.Share) 
 		}
 		if short > allowedShortfall.Seconds() && last >= complained+width {
 			complained = last
-			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %s and was owed %.0f: %.2f s of its share short",
-				l.tenants[tenant], got, l.portName(l.port), owed, short)
+			t.breach(coflow.Time(last+1)*l.grid, "in the 60 s until then, tenant %s got %.0f bytes through the %s and was owed %.0f: %.2f s of its %s short",
+				l.tenants[tenant], got, l.portName(l.port), owed, short, l.promise)
 		}
 	}
 	return t, share

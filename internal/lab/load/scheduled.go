@@ -133,7 +133,7 @@ func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []s
 	jobs := s.Tenants[c.Tenant]
 	r := s.registration(c.Tenant, c.ID)
 	r.Entrances, r.AnyEntrance = entrances, entrances != nil
-	r.Job, r.Provisional = c.Job, true
+	r.Job, r.Urgency, r.Provisional = c.Job, client.Urgency(c.Urgency.Name()), true
 	senders, receivers := c.FirstWave()
 	for _, h := range slices.Compact(slices.Sorted(slices.Values(append(senders, receivers...)))) {
 		r.Hosts = append(r.Hosts, s.Names[h])

@@ -31,17 +31,20 @@ const Unsynchronised time.Duration = -1
 
 // A Run describes the cluster and the span of time that were recorded.
 type Run struct {
-	Kind     string             `json:"kind"`
-	Workload string             `json:"workload,omitempty"` // a name for people
-	Policy   string             `json:"policy"`
-	Seed     uint64             `json:"seed"`
-	Hosts    int                `json:"hosts"`
-	Scale    float64            `json:"scale"`
-	Capacity coflow.Rate        `json:"capacity"` // of every port, after scaling
-	Racks    workload.Racks     `json:"racks,omitzero"`
-	Slice    float64            `json:"slice"`
-	Lease    time.Duration      `json:"lease_ns"`
-	Weights  map[string]float64 `json:"weights"` // by tenant
+	Kind     string                   `json:"kind"`
+	Workload string                   `json:"workload,omitempty"` // a name for people
+	Policy   string                   `json:"policy"`
+	Seed     uint64                   `json:"seed"`
+	Hosts    int                      `json:"hosts"`
+	Scale    float64                  `json:"scale"`
+	Capacity coflow.Rate              `json:"capacity"` // of every port, after scaling
+	Racks    workload.Racks           `json:"racks,omitzero"`
+	Slice    float64                  `json:"slice"`
+	Lease    time.Duration            `json:"lease_ns"`
+	Weights  map[string]float64       `json:"weights"`          // by tenant
+	Bounds   map[string]coflow.Bounds `json:"bounds,omitempty"` // of the tenants that have any
+	// Until, if it is not 0, is how long after its Start the run was cut short. Nothing after that is judged.
+	Until time.Duration `json:"until_ns,omitempty"`
 
 	RoundTrip time.Duration `json:"round_trip_ns"` // between agents, on a healthy path
 	// Skew bounds how far any host's idea of the run's clock is from the truth. It is 0 where hosts share a clock.
@@ -60,6 +63,21 @@ type Run struct {
 	End   coflow.Time `json:"end_ns"`
 }
 
+// WithTermsOf adds a workload's tenants, and when it is cut short.
+func (r Run) WithTermsOf(w *workload.Workload) Run {
+	r.Weights, r.Until = map[string]float64{}, w.Until
+	for _, t := range w.Tenants {
+		r.Weights[t.Name] = t.Weight
+		if t.Bounds != (coflow.Bounds{}) {
+			if r.Bounds == nil {
+				r.Bounds = map[string]coflow.Bounds{}
+			}
+			r.Bounds[t.Name] = t.Bounds
+		}
+	}
+	return r
+}
+
 const runFile = "run.json"
 
 // Validate says what is wrong with the description, if anything.
@@ -71,6 +89,8 @@ func (r Run) Validate() error {
 		return errors.New("capacity, scale, slice and lease must all be positive")
 	case r.Racks.Hosts < 0 || r.Racks.Hosts > 0 && !(r.Racks.Uplink > 0):
 		return errors.New("racks need a positive number of hosts and a positive uplink")
+	case r.Until < 0 || r.Until > 0 && r.Until < time.Millisecond:
+		return errors.New("a run that is cut short must last at least 1 ms")
 	case r.End < r.Start || r.End-r.Start > 7*24*time.Hour || r.End-r.Start < 0:
 		return errors.New("the run must end after it starts, and within a week")
 	}

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"bytes"
+	"encoding/json"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -73,6 +75,28 @@ type Share struct {
 	// lowest ratio of delivered to owed bytes in one of those windows.
 	Windows int64   `json:"windows"`
 	Worst   float64 `json:"worst_window"`
+
+	// Part takes the place of all that in a run that was cut short. It is the tenant's part of host 0's ingress port, after the
+	// first quarter of the run. In JSON, such a share is just that number.
+	Part *float64 `json:"-"`
+}
+
+type shareFields Share
+
+// MarshalJSON writes Part if there is one, and otherwise the other fields.
+func (s Share) MarshalJSON() ([]byte, error) {
+	if s.Part != nil {
+		return json.Marshal(s.Part)
+	}
+	return json.Marshal(shareFields(s))
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (s *Share) UnmarshalJSON(text []byte) error {
+	if bytes.HasPrefix(text, []byte("{")) {
+		return json.Unmarshal(text, (*shareFields)(s))
+	}
+	return json.Unmarshal(text, &s.Part)
 }
 
 // A Series is a figure for each step of time from the start of the run.

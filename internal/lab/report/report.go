@@ -54,6 +54,9 @@ type Report struct {
 	Scale    float64 `json:"scale"`
 	LinkMbps float64 `json:"link_mbps"` // after scaling
 
+	// UntilMS is when the run was cut short, if it was. The coflows that had not finished by then are in no figure.
+	UntilMS float64 `json:"until_ms,omitempty"`
+
 	Unfinished  int     `json:"unfinished"`
 	OfferedLoad float64 `json:"offered_load"` // of all ports, between the first arrival and the last
 	MaxIdealMS  float64 `json:"max_ideal_ms"`
@@ -96,7 +99,9 @@ func New(run record.Run, outcomes []Outcome, findings Findings) *Report {
 	r := &Report{
 		Kind: run.Kind, Workload: run.Workload, Policy: run.Policy, Seed: run.Seed, Hosts: run.Hosts, Scale: run.Scale,
 		LinkMbps: float64(run.Capacity / coflow.Mbps), PeakActive: peakActive(outcomes), Findings: findings, Outcomes: outcomes,
+		UntilMS: MS(run.Until),
 	}
+	outcomes = r.counted()
 	var bytes float64
 	first := coflow.Never
 	last := time.Duration(0)
@@ -127,10 +132,15 @@ func New(run record.Run, outcomes []Outcome, findings Findings) *Report {
 	return r
 }
 
+// counted returns the outcomes that the figures are of.
+func (r *Report) counted() []Outcome {
+	return slices.DeleteFunc(slices.Clone(r.Outcomes), func(o Outcome) bool { return r.UntilMS > 0 && !o.Finished })
+}
+
 const faultWindow = 2 * time.Second
 
 func (r *Report) addDeliveries() {
-	small := slices.DeleteFunc(slices.Clone(r.Outcomes), func(o Outcome) bool { return r.Size(o) != Sizes[0] })
+	small := slices.DeleteFunc(r.counted(), func(o Outcome) bool { return r.Size(o) != Sizes[0] })
 	struck := slices.DeleteFunc(slices.Clone(small), func(o Outcome) bool {
 		return !slices.ContainsFunc(r.Onsets, func(onset time.Duration) bool { return o.At >= onset && o.At < onset+faultWindow })
 	})
@@ -243,7 +253,7 @@ func (r *Report) Slowdown(o Outcome) float64 {
 // groups sums up the coflows by the group that name gives each. A coflow with an empty name is in no group.
 func (r *Report) groups(name func(Outcome) string) map[string]Group {
 	sets := map[string][]Outcome{}
-	for _, o := range r.Outcomes {
+	for _, o := range r.counted() {
 		if n := name(o); n != "" {
 			sets[n] = append(sets[n], o)
 		}
@@ -344,7 +354,7 @@ func Load(path string) (*Report, error) {
 	if err := json.Unmarshal(text, &s); err != nil {
 		return nil, fmt.Errorf("%s is not a report: %w", path, err)
 	}
-	if s.Policy == "" || len(s.Sizes) == 0 {
+	if s.Policy == "" || len(s.Sizes) == 0 && s.UntilMS == 0 {
 		return nil, fmt.Errorf("%s is not a report: it has no policy or no sizes", path)
 	}
 	s.Report.Outcomes = s.Outcomes

@@ -40,6 +40,15 @@ func (r *Report) Print(w io.Writer) {
 	rows("class ", r.Classes, slices.Sorted(maps.Keys(r.Classes))...)
 	t.Flush()
 
+	if r.UntilMS > 0 {
+		fmt.Fprintf(w, "\nThe run was cut short at %s. After its first quarter, these were the parts of host 0's ingress:\n", Duration(r.UntilMS))
+		for _, name := range slices.Sorted(maps.Keys(r.Shares)) {
+			if part := r.Shares[name].Part; part != nil {
+				fmt.Fprintf(t, "%s\t%.1f%%\n", name, 100**part)
+			}
+		}
+		t.Flush()
+	}
 	if r.Audited() {
 		fmt.Fprintln(w)
 		r.Findings.Print(w)

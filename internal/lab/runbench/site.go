@@ -125,9 +125,12 @@ func (site Site) Changes(ctx context.Context, t *Trial, list bool) (changes []Ch
 			"its policy is %s at scale %g, not %s at scale %g", has.GetPolicy(), has.GetScale(), policy, w.Scale))
 	}
 	for _, tenant := range w.Tenants {
-		if !slices.ContainsFunc(status.Tenants, func(t *apiv1.Tenant) bool { return t.Name == tenant.Name && t.Weight == tenant.Weight }) {
-			changes = append(changes, change(admin.PutTenant, &apiv1.PutTenantRequest{Name: tenant.Name, Weight: &tenant.Weight},
-				"it has no tenant %s of weight %g", tenant.Name, tenant.Weight))
+		wanted := &apiv1.PutTenantRequest{Name: tenant.Name, Weight: &tenant.Weight, Min: &apiv1.PortRate{Part: tenant.Min.Part}, Cap: &apiv1.PortRate{Part: tenant.Cap.Part}}
+		same := func(a, b *apiv1.PortRate) bool { return a.GetMbps() == b.Mbps && a.GetPart() == b.Part }
+		if !slices.ContainsFunc(status.Tenants, func(t *apiv1.Tenant) bool {
+			return t.Name == tenant.Name && t.Weight == tenant.Weight && same(t.Min, wanted.Min) && same(t.Cap, wanted.Cap)
+		}) {
+			changes = append(changes, change(admin.PutTenant, wanted, "it has no tenant %s of weight %g, with the workload's minimum and cap", tenant.Name, tenant.Weight))
 		}
 	}
 	mbps := float64(site.capacity(w) / coflow.Mbps)

@@ -24,10 +24,11 @@ const (
 // knownSetup is what an agent knows of the operator's setup. The registry's Setup, which never changes, stands for the
 // directory that the coordinators sign, and nil stands for the agent's configuration file.
 type knownSetup struct {
-	directory  *registry.Setup
-	disk       disk
-	saving     bool // the directory is newer than the disk, and the agent's timer has yet to write it
-	unanswered int  // questions of an agent that is catching up
+	directory      *registry.Setup
+	firstDirectory *registry.Setup // that of revision 1, once the agent has had it
+	disk           disk
+	saving         bool // the directory is newer than the disk, and the agent's timer has yet to write it
+	unanswered     int  // questions of an agent that is catching up
 }
 
 // A question asks a peer or the members for their directory.
@@ -61,8 +62,12 @@ func (m *machine) setup() host.Setup {
 	}
 }
 
-// learn adopts a directory if it is newer. The first revision says what the configuration file does.
+// learn adopts a directory if it is newer. The first revision says what the configuration file does, and has the tenants too.
 func (m *machine) learn(directory *registry.Setup) {
+	if revisionOf(directory) == 1 && m.firstDirectory == nil && m.core != nil {
+		m.firstDirectory = directory
+		m.learnWeights()
+	}
 	if revisionOf(directory) <= max(revisionOf(m.directory), 1) {
 		return
 	}
@@ -80,10 +85,8 @@ func (m *machine) learn(directory *registry.Setup) {
 }
 
 func (m *machine) learnWeights() {
-	if m.directory != nil {
-		for _, t := range m.directory.Tenants {
-			m.core.LearnWeight(m.local, m.setup().Version, t.ID, t.Weight)
-		}
+	if directory := cmp.Or(m.directory, m.firstDirectory); directory != nil {
+		m.core.LearnTenants(m.local, wire.SetupVersion{Revision: directory.Revision}, directory.TenantEntries())
 	}
 }
 
@@ -96,7 +99,7 @@ func (m *machine) save() {
 
 // restart starts the agent from its disk, once it has caught up. Until then it serves nobody, as if it were still down.
 func (m *machine) restart() {
-	m.directory = m.disk.directory
+	m.directory, m.firstDirectory = m.disk.directory, nil
 	q := question{m.id, m.deaths}
 	if !fault.Has(m.Faults, fault.LowerCapacity) && !fault.Has(m.Faults, fault.HalveUplink) && len(m.Changes) == 0 { // nobody could tell it anything new
 		m.caughtUp(q)

@@ -224,7 +224,7 @@ func (c *control) begin(j *job) {
 	if c.Unstated {
 		hosts = nil
 	}
-	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Job: j.spec.Job, Hosts: slices.Compact(hosts)}
+	reg := registry.Register{Tenant: coflow.Tenant(j.spec.Tenant), Name: r.name, Job: j.spec.Job, Urgency: j.spec.Urgency, Hosts: slices.Compact(hosts)}
 	if r.tunnels {
 		reg.Entrances = []coflow.Host{c.Workload.Driver(j.spec.Tenant)} // Any one opens connections on every host.
 	}

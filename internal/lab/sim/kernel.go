@@ -99,7 +99,7 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 	if stage != lane.Ask {
 		n = min(n, b.tokens(s.terms.Urgent, frame, now))
 	}
-	if !b.hasTurn(s, now) || room < 0 || n <= 0 {
+	if s.terms.Capped || !b.hasTurn(s, now) || room < 0 || n <= 0 {
 		return 0
 	}
 	return b.grant(s, stage, urgency, n, now)

@@ -183,6 +183,9 @@ func newSimulation(c Config) (*simulation, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(c.Settings, coflow.DefaultSettings()).CheckBounds(c.Workload.TenantEntries(), c.Workload.Link); err != nil {
+		return nil, err
+	}
 	c.RoundTrip = cmp.Or(c.RoundTrip, DefaultRoundTrip)
 	c.Commit = cmp.Or(c.Commit, DefaultCommit)
 	c.Drift = cmp.Or(c.Drift, DefaultDrift)
@@ -221,7 +224,7 @@ func (w *world) describe() record.Run {
 	run := record.Run{
 		Kind: record.Simulated, Workload: w.Name, Policy: w.settings.Policy.String(), Seed: w.Seed,
 		Hosts: w.Workload.Hosts, Scale: w.Workload.Scale, Capacity: w.Workload.Link, Racks: w.Workload.Racks,
-		Slice: w.settings.Slice, Lease: w.settings.Lease, Weights: map[string]float64{}, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
+		Slice: w.settings.Slice, Lease: w.settings.Lease, RoundTrip: w.RoundTrip, Listening: true, Start: warmUp,
 	}
 	if w.portsOnly {
 		run.Racks = workload.Racks{}
@@ -230,10 +233,7 @@ func (w *world) describe() record.Run {
 		run.RoundTrip *= 5
 	}
 	run.RoundTrip = max(run.RoundTrip, w.longestTrip)
-	for _, t := range w.Workload.Tenants {
-		run.Weights[t.Name] = t.Weight
-	}
-	return run
+	return run.WithTermsOf(w.Workload)
 }
 
 // newMachine builds a host with a clock of its own, and schedules its agent's start during the warm-up.
@@ -274,7 +274,7 @@ func (s *simulation) newControl() error {
 	c.drivers = drivers{hosts: make([]hostState, s.Workload.Hosts), runs: map[coflow.ID]*run{}}
 	setup := registry.Configure{Settings: &s.settings, Protocol: compat.Newest}
 	for i, t := range s.Workload.Tenants {
-		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight})
+		setup.Tenants = append(setup.Tenants, registry.Tenant{ID: coflow.Tenant(i), Name: t.Name, Weight: t.Weight, Bounds: t.Bounds})
 	}
 	if s.late {
 		setup.Tenants = append(setup.Tenants, s.limitedTenant())
@@ -345,7 +345,8 @@ func (s *simulation) watchdog(ctx context.Context) func(coflow.Time) bool {
 		allEnded := c.arrived == len(c.outcomes) && c.open == 0 && now >= c.endedAt+coolDown
 		// A task may outlive its coflow, and then the audit must see whether it is ever told.
 		allEnded = allEnded && (tasks == 0 || !s.harsh)
-		return allEnded || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil || c.raft.Violation != nil
+		cutShort := s.Workload.Until > 0 && now >= warmUp+s.Workload.Until
+		return allEnded || cutShort || now >= max(movedAt, c.endedAt, healedAt)+patience || ctx.Err() != nil || c.raft.Violation != nil
 	}
 }
 

@@ -28,6 +28,13 @@ type headerJSON struct {
 	Racks   *racksJSON         `json:"racks,omitempty"`
 	// History has the bytes of earlier runs, by tenant and job.
 	History map[string]map[string][]float64 `json:"history,omitempty"`
+	Terms   map[string]termsJSON            `json:"terms,omitempty"`
+	Until   float64                         `json:"until_ms,omitempty"`
+}
+
+type termsJSON struct {
+	Min float64 `json:"min,omitempty"`
+	Cap float64 `json:"cap,omitempty"`
 }
 
 type racksJSON struct {
@@ -46,12 +53,13 @@ func (r *racksJSON) decode() (Racks, error) {
 }
 
 type coflowJSON struct {
-	ID     string     `json:"id"`
-	Tenant string     `json:"tenant"`
-	At     *float64   `json:"at_ms"`
-	Class  string     `json:"class,omitempty"`
-	Job    string     `json:"job,omitempty"`
-	Flows  []flowJSON `json:"flows"`
+	ID      string     `json:"id"`
+	Tenant  string     `json:"tenant"`
+	At      *float64   `json:"at_ms"`
+	Class   string     `json:"class,omitempty"`
+	Job     string     `json:"job,omitempty"`
+	Urgency string     `json:"urgency,omitempty"`
+	Flows   []flowJSON `json:"flows"`
 }
 
 // A flowJSON's required fields are pointers, because 0 is a fine value for each.
@@ -170,6 +178,8 @@ func decodeHeader(text []byte) (*Workload, error) {
 		return nil, fmt.Errorf("link_mbps is %g: give the ports' speed, such as 25000", h.Link)
 	case len(h.Tenants) == 0:
 		return nil, errors.New(`no tenants: give names and weights, such as "tenants": {"ads": 3}`)
+	case h.Until != 0 && h.Until < 1 || h.Until > maxMillis:
+		return nil, fmt.Errorf("until_ms is %g: give 1 to %g, or leave it out", h.Until, maxMillis)
 	}
 	w := &Workload{Hosts: int(h.Hosts), Link: coflow.Rate(h.Link) * coflow.Mbps, Scale: 1, Tenants: sortedTenants(h.Tenants)}
 	for _, t := range w.Tenants {
@@ -179,7 +189,23 @@ func decodeHeader(text []byte) (*Workload, error) {
 	}
 	var err error
 	w.Racks, err = h.Racks.decode()
-	return w, cmp.Or(err, w.decodeHistory(h.History))
+	w.Until = fromMillis(h.Until)
+	return w, cmp.Or(err, w.decodeHistory(h.History), w.decodeTerms(h.Terms), coflow.CheckDepartments(w.TenantEntries()))
+}
+
+func (w *Workload) decodeTerms(terms map[string]termsJSON) error {
+	for _, tenant := range slices.Sorted(maps.Keys(terms)) {
+		i, known := w.tenantIndex(tenant)
+		if !known {
+			return fmt.Errorf("terms: tenant %q is not among the tenants", tenant)
+		}
+		bounds := coflow.Bounds{Min: coflow.PortRate{Part: terms[tenant].Min}, Cap: coflow.PortRate{Part: terms[tenant].Cap}}
+		if bounds.Validate() != nil {
+			return fmt.Errorf("terms: give the min and the cap of tenant %q as parts of a port, from 0.001 to 1", tenant)
+		}
+		w.Tenants[i].Bounds = bounds
+	}
+	return nil
 }
 
 func (w *Workload) decodeHistory(history map[string]map[string][]float64) error {
@@ -230,7 +256,11 @@ func (w *Workload) decodeCoflow(text []byte) (Coflow, error) {
 	case j.Job != "" && checkJob(j.Job) != nil:
 		return Coflow{}, checkJob(j.Job)
 	}
-	c := Coflow{ID: j.ID, Tenant: tenant, At: fromMillis(*j.At), Class: j.Class, Job: j.Job, Flows: make([]Flow, len(j.Flows))}
+	urgency, err := coflow.ParseUrgency(j.Urgency)
+	if err != nil {
+		return Coflow{}, err
+	}
+	c := Coflow{ID: j.ID, Tenant: tenant, At: fromMillis(*j.At), Class: j.Class, Job: j.Job, Urgency: urgency, Flows: make([]Flow, len(j.Flows))}
 	for i, f := range j.Flows {
 		if err := f.check(w.Hosts); err != nil {
 			return Coflow{}, fmt.Errorf("flow %d: %w", i, err)
@@ -285,9 +315,12 @@ func (w *Workload) Write(to io.Writer) error {
 	out := bufio.NewWriter(to)
 	enc := json.NewEncoder(out)
 	h := headerJSON{Hosts: float64(w.Hosts), Link: float64(w.Link / coflow.Mbps), Tenants: map[string]float64{}}
-	h.History = map[string]map[string][]float64{}
+	h.History, h.Terms, h.Until = map[string]map[string][]float64{}, map[string]termsJSON{}, toMillis(w.Until)
 	for _, t := range w.Tenants {
 		h.Tenants[t.Name] = t.Weight
+		if t.Bounds != (coflow.Bounds{}) {
+			h.Terms[t.Name] = termsJSON{t.Min.Part, t.Cap.Part}
+		}
 		if len(t.Jobs) > 0 {
 			h.History[t.Name] = t.encodeHistory()
 		}
@@ -299,7 +332,7 @@ func (w *Workload) Write(to io.Writer) error {
 		return err
 	}
 	for _, c := range w.Coflows {
-		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class, Job: c.Job}
+		j := coflowJSON{ID: c.ID, Tenant: w.Tenants[c.Tenant].Name, At: new(toMillis(c.At)), Class: c.Class, Job: c.Job, Urgency: c.Urgency.Name()}
 		for _, f := range c.Flows {
 			j.Flows = append(j.Flows, flowJSON{
 				Src: new(float64(f.Src)), Dst: new(float64(f.Dst)), Bytes: new(float64(f.Bytes)),

@@ -25,13 +25,24 @@ type Workload struct {
 	Scale   float64  // what sizes and rates have been divided by; 1 as read
 	Tenants []Tenant // in order of name
 	Coflows []Coflow // in order of arrival
+	// Until, if it is not 0, cuts a run short. Such a run is judged by the tenants' shares.
+	Until time.Duration
 }
 
 // A Tenant owns coflows.
 type Tenant struct {
-	Name   string
-	Weight float64
-	Jobs   []Job // those that have run before the workload begins, in order of name
+	Name          string
+	Weight        float64
+	coflow.Bounds       // as parts of every port
+	Jobs          []Job // those that have run before the workload begins, in order of name
+}
+
+// TenantEntries numbers the tenants by their places.
+func (w *Workload) TenantEntries() (entries []coflow.TenantEntry) {
+	for i, t := range w.Tenants {
+		entries = append(entries, coflow.TenantEntry{Tenant: coflow.Tenant(i), Name: t.Name, Weight: t.Weight, Bounds: t.Bounds})
+	}
+	return entries
 }
 
 // A Job is what recurs.
@@ -56,12 +67,13 @@ func (w *Workload) tenantIndex(name string) (int, bool) {
 
 // A Coflow is one job's shuffle.
 type Coflow struct {
-	ID     string
-	Tenant int           // an index into the workload's Tenants
-	At     time.Duration // when the job asks to register
-	Class  string        // a label for reports, which the scheduler never sees
-	Job    string        // the name of what recurs, which the scheduler sees; it may be empty
-	Flows  []Flow        // in order of After; a flow's index is its coflow.FlowID
+	ID      string
+	Tenant  int           // an index into the workload's Tenants
+	At      time.Duration // when the job asks to register
+	Class   string        // a label for reports, which the scheduler never sees
+	Job     string        // the name of what recurs, which the scheduler sees; it may be empty
+	Urgency coflow.Urgency
+	Flows   []Flow // in order of After; a flow's index is its coflow.FlowID
 }
 
 // A Flow is one stream of a coflow.
@@ -149,6 +161,7 @@ func (w *Workload) Unit() time.Duration { return (w.Link * coflow.Rate(w.Scale))
 func (w *Workload) SpeedUp(factor float64) {
 	w.Link *= coflow.Rate(factor)
 	w.Racks.Uplink *= coflow.Rate(factor)
+	w.Until = time.Duration(float64(w.Until) / factor)
 	for i := range w.Coflows {
 		c := &w.Coflows[i]
 		c.At = time.Duration(float64(c.At) / factor)
@@ -179,7 +192,7 @@ func (w *Workload) WarmUp() *Workload {
 		}
 	}
 	warmUp := *w
-	warmUp.Coflows = nil
+	warmUp.Coflows, warmUp.Until = nil, 0
 	for src, all := range peers {
 		slices.Sort(all)
 		for some := range slices.Chunk(slices.Compact(all), 8) {

@@ -273,10 +273,11 @@ type TenantTerms struct {
 
 // CoflowTerms place a coflow in the order, and give it a rate on each of the host's ports.
 type CoflowTerms struct {
-	Coflow coflow.ID
-	Queue  uint8
-	Factor float32        // how much one byte through a port adds to the coflow's score
-	Rates  [2]coflow.Rate // by side
+	Coflow  coflow.ID
+	Queue   uint8
+	Urgency coflow.Urgency
+	Factor  float32        // how much one byte through a port adds to the coflow's score
+	Rates   [2]coflow.Rate // by side
 }
 
 // Sealed tells a host which flows a coflow may have. The leader fills in only the seal's Flows, Tunnels and AcceptBroken.

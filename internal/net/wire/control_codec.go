@@ -249,6 +249,7 @@ func walkSettings(s *coflow.Settings, f *fields) {
 	double(f, 4, &s.Scale)
 	integer(f, 5, &s.Lease)
 	integer(f, 6, &s.Mode)
+	integer(f, 7, &s.ShareLag)
 }
 
 func (t *TenantTerms) pack(r *row) int {
@@ -265,7 +266,7 @@ func (t *TenantTerms) unpack(r *row) bool {
 
 func (t *CoflowTerms) pack(r *row) int {
 	r[0] = uint64(t.Coflow)
-	r[1] = uint64(t.Queue)
+	r[1] = uint64(t.Urgency)<<8 | uint64(t.Queue)
 	r[2] = fromFloat(t.Factor)
 	r[3] = fromFloat(t.Rates[coflow.Egress])
 	r[4] = fromFloat(t.Rates[coflow.Ingress])
@@ -277,11 +278,11 @@ func (t *CoflowTerms) unpack(r *row) bool {
 	egress := toFloat(r[3])
 	ingress := toFloat(r[4])
 	t.Coflow = coflow.ID(r[0])
-	t.Queue = uint8(r[1])
+	t.Queue, t.Urgency = uint8(r[1]), coflow.Urgency(r[1]>>8)
 	t.Factor = float32(factor)
 	t.Rates[coflow.Egress] = coflow.Rate(egress)
 	t.Rates[coflow.Ingress] = coflow.Rate(ingress)
-	return r[1] <= math.MaxUint8 && within(factor, math.MaxFloat32) && within(egress, math.MaxFloat64) && within(ingress, math.MaxFloat64)
+	return r[1] <= math.MaxUint16 && within(factor, math.MaxFloat32) && within(egress, math.MaxFloat64) && within(ingress, math.MaxFloat64)
 }
 
 func (s *Sealed) walk(f *fields) {

@@ -180,7 +180,7 @@ func (d *Directory) walk(f *fields) {
 	nested(f, 4, &d.Version, (*SetupVersion).walk)
 	nested(f, 5, &d.Settings, walkSettings)
 	text(f, 6, &d.Signature)
-	list(f, 7, &d.Tenants, (*TenantEntry).walk)
+	list(f, 7, &d.Tenants, walkTenantEntry)
 	integer(f, 8, &d.Life)
 	list(f, 9, &d.RevokedTokens, func(fingerprint *uint64, f *fields) { integer(f, 1, fingerprint) })
 	integer(f, 10, &d.NextHost)
@@ -196,17 +196,17 @@ func (d *Directory) walk(f *fields) {
 	})
 }
 
-// A TenantEntry lets an agent schedule a tenant's connections that come with no ticket.
-type TenantEntry struct {
-	Tenant coflow.Tenant
-	Name   string
-	Weight float64
-}
+// A TenantEntry gives an agent a tenant's terms, and lets it schedule that tenant's connections that come with no ticket.
+type TenantEntry = coflow.TenantEntry
 
-func (e *TenantEntry) walk(f *fields) {
+func walkTenantEntry(e *TenantEntry, f *fields) {
 	integer(f, 1, &e.Tenant)
 	text(f, 2, &e.Name)
 	double(f, 3, &e.Weight)
+	double(f, 4, &e.Min.Rate)
+	double(f, 5, &e.Min.Part)
+	double(f, 6, &e.Cap.Rate)
+	double(f, 7, &e.Cap.Part)
 }
 
 func (e *HostEntry) walk(f *fields) {

@@ -18,7 +18,7 @@ import (
 
 func init() {
 	for _, build := range []func() *cobra.Command{
-		newRegisterCommand, newSealCommand, newWaitCommand, newCancelCommand, newShowCommand, newListCommand,
+		newRegisterCommand, newSealCommand, newWaitCommand, newCancelCommand, newUrgencyCommand, newShowCommand, newListCommand,
 	} {
 		register("", build)
 	}
@@ -42,6 +42,7 @@ answer of a coordinator, as to "show", acknowledges the registration.`,
 	var r client.Registration
 	flags := cmd.Flags()
 	jobFlag(cmd, &r.Job)
+	urgencyFlag(cmd, &r.Urgency)
 	flags.StringSliceVar(&r.Hosts, "hosts", nil, "the `names` of the hosts that will send or receive, if known")
 	flags.StringSliceVar(&r.Entrances, "entrances", nil, "the `names` of hosts that will open connections; with any, the ticket opens them on every host, and without, on none")
 	flags.DurationVar(&r.IdleTimeout, "idle-timeout", 0, "fail the coflow once nothing has happened in it for this long; 0 for the cluster's limit")
@@ -76,6 +77,10 @@ answer of a coordinator, as to "show", acknowledges the registration.`,
 
 func jobFlag(cmd *cobra.Command, job *string) {
 	cmd.Flags().StringVar(job, "job", "", "the `name` of the recurring job that a new coflow is a run of, so that its earlier runs count")
+}
+
+func urgencyFlag(cmd *cobra.Command, urgency *client.Urgency) {
+	cmd.Flags().StringVar((*string)(urgency), "urgency", "", "urgent, normal or background: a new coflow's place among its own tenant's large ones")
 }
 
 // coflowArgument returns a way to find the coflow that an argument of cmd gives by ID or by name.
@@ -208,6 +213,23 @@ func newCancelCommand() *cobra.Command {
 	})
 }
 
+func newUrgencyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "urgency COFLOW",
+		Short: "Change a coflow's place among its own tenant's large ones",
+		Long: `Urgency changes that of a running or queued coflow, given by ID or name. A large coflow waits for its tenant's more urgent
+ones. It gains nothing against another tenant's, and small coflows go first whatever their urgency.`,
+		Example: "  shufflefair urgency nightly-42 --set urgent",
+	}
+	urgency := cmd.Flags().String("set", "", "urgent, normal or background")
+	return coflowCommand(cmd, defaultTimeout, showCoflow, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
+		if *urgency == "" {
+			return client.Coflow{}, badInputf("give --set urgent, normal or background")
+		}
+		return c.SetUrgency(ctx, id, client.Urgency(*urgency))
+	})
+}
+
 func newShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show COFLOW",
@@ -284,6 +306,9 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	t.row("tenant", cf.Tenant)
 	if cf.Job != "" {
 		t.row("job", cf.Job)
+	}
+	if cf.Urgency != "" {
+		t.row("urgency", cf.Urgency)
 	}
 	if cf.Expected > 0 {
 		t.row("expected from earlier runs", coflow.Bytes(cf.Expected).Rounded())

@@ -14,6 +14,8 @@ import (
 
 func init() { register("", newSettingsCommand) }
 
+const shareLagUsage = "how far a tenant may fall behind its weighted share before its large coflows go first; 0 for 500ms of a port"
+
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "settings",
@@ -33,6 +35,7 @@ would change. 'shufflefair host set --mode' then picks hosts that differ, until 
 	slice := flags.Float64("slice", 0, "the part of every port that tenants share by weight, from 0.01 to 0.4")
 	scale := flags.Float64("scale", 0, "divide the queues' thresholds by this, to run a workload on slower links")
 	flags.Duration("lease", 0, "how long an agent follows a lease before it drops to the floor")
+	flags.Duration("share-lag", 0, shareLagUsage)
 	flags.Uint32("active", 0, "coflows that the cluster runs at once")
 	flags.Uint32("tenant-active", 0, "coflows that a tenant with no limit of its own runs at once")
 	flags.Uint32("tenant-queued", 0, "coflows of such a tenant that may wait for admission")
@@ -57,6 +60,7 @@ would change. 'shufflefair host set --mode' then picks hosts that differ, until 
 			Settings: &apiv1.Settings{
 				Policy: ifGiven(cmd, "policy", *policy), Slice: ifGiven(cmd, "slice", *slice),
 				Scale: ifGiven(cmd, "scale", *scale), Lease: span("lease"), Mode: ifGiven(cmd, "mode", *mode),
+				ShareLag: span("share-lag"),
 			},
 			Limits: &apiv1.Limits{
 				Active: count("active"), TenantActive: count("tenant-active"), TenantQueued: count("tenant-queued"), Retained: count("retained"),
@@ -84,6 +88,7 @@ func showSettings(w io.Writer, s *apiv1.Settings, l *apiv1.Limits) {
 	t.row("slice", s.GetSlice())
 	t.row("scale", s.GetScale())
 	t.row("lease", s.GetLease().AsDuration())
+	t.row("share-lag", s.GetShareLag().AsDuration())
 	t.row("active", l.GetActive())
 	t.row("tenant-active", l.GetTenantActive())
 	t.row("tenant-queued", l.GetTenantQueued())

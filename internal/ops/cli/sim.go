@@ -90,6 +90,7 @@ every promise. One seed gives one result. WORKLOAD is a file, or - for standard 
 	undeclaredFlag(cmd, &config.Undeclared)
 	dscpFlag(cmd, &config.DSCP)
 	flags.Float64Var(&config.Settings.Slice, "slice", config.Settings.Slice, "the reserved part of every port")
+	flags.DurationVar(&config.Settings.ShareLag, "share-lag", 0, shareLagUsage)
 	flags.Float64Var(&scale, "scale", 1, "divide sizes, rates and thresholds by this")
 	flags.Float64Var(&faster, "faster", 1, "replay on ports this many times faster, with arrivals as much closer together")
 	flags.IntVar(&config.Threads, "threads", 0, "the most to use, which changes no result (default: to suit the machine)")

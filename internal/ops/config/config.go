@@ -71,16 +71,21 @@ type Settings struct {
 	Slice  float64  `toml:"slice"`
 	Lease  Duration `toml:"lease"`
 	Scale  float64  `toml:"scale"`
+	// ShareLag is 0 for the default.
+	ShareLag Duration `toml:"share_lag,omitzero"`
 }
 
 // SettingsOf converts s to the file's form.
 func SettingsOf(s coflow.Settings) Settings {
-	return Settings{Mode: Mode(s.Mode), Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale}
+	return Settings{Mode: Mode(s.Mode), Policy: Policy(s.Policy), Slice: s.Slice, Lease: Duration(s.Lease), Scale: s.Scale, ShareLag: Duration(s.ShareLag)}
 }
 
 // Core is the inverse of SettingsOf.
 func (s Settings) Core() coflow.Settings {
-	return coflow.Settings{Mode: coflow.Mode(s.Mode), Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease)}
+	return coflow.Settings{
+		Mode: coflow.Mode(s.Mode), Policy: coflow.Policy(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: time.Duration(s.Lease),
+		ShareLag: time.Duration(s.ShareLag),
+	}
 }
 
 // Admission bounds the coflows of the whole cluster. A zero leaves the registry's default.
@@ -123,9 +128,16 @@ type Host struct {
 type Tenant struct {
 	Name      string            `toml:"name"`
 	Weight    float64           `toml:"weight"`
+	Min       PortRate          `toml:"min,omitempty"`
+	Cap       PortRate          `toml:"cap,omitempty"`
 	MaxActive int               `toml:"max_active,omitempty"`
 	MaxQueued int               `toml:"max_queued,omitempty"`
 	Tokens    []trust.TokenHash `toml:"token_hashes"`
+}
+
+// Bounds are its minimum and its cap.
+func (t Tenant) Bounds() coflow.Bounds {
+	return coflow.Bounds{Min: coflow.PortRate(t.Min), Cap: coflow.PortRate(t.Cap)}
 }
 
 // Default is a cluster with every default, and as yet no nodes or tenants.

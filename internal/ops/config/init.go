@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -73,7 +74,9 @@ func Init(dir string, c *Cluster) (*Secrets, error) {
 	drawToken := func(file string, hashes *[]trust.TokenHash) string {
 		token := trust.NewToken()
 		*hashes = []trust.TokenHash{trust.HashToken(token)}
-		writes.Go(func() error { return os.WriteFile(file, []byte(token+"\n"), 0o600) })
+		writes.Go(func() error { // A team's is in a directory named after its department.
+			return cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, []byte(token+"\n"), 0o600))
+		})
 		return token
 	}
 	writeNode := func(dir string, role trust.Role, name string, host coflow.Host, addresses ...string) {

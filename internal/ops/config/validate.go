@@ -1,10 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -56,7 +58,9 @@ func (c *Cluster) Validate() error {
 		v.bound(where, host.Listen, host.Metrics, host.TunnelAPI)
 		v.note(where, host.Capacity.check())
 	}
+	var entries []coflow.TenantEntry
 	for _, tenant := range c.Tenants {
+		entries = append(entries, coflow.TenantEntry{Name: tenant.Name, Bounds: tenant.Bounds()})
 		where := v.name("tenant", tenant.Name)
 		if !(tenant.Weight >= 0.001 && tenant.Weight <= 1e6) {
 			v.note(where, fmt.Errorf("weight is %g: set it between 0.001 and 1000000, or to 1 for an equal share", tenant.Weight))
@@ -65,6 +69,11 @@ func (c *Cluster) Validate() error {
 			v.note(where, errNegative)
 		}
 		v.tokens(where, tenant.Tokens)
+	}
+	v.note("tenants", coflow.CheckDepartments(entries))
+	if len(c.Hosts) > 0 && len(v.problems) == 0 {
+		slowest := slices.MinFunc(c.Hosts, func(a, b Host) int { return cmp.Compare(a.Capacity, b.Capacity) })
+		v.note("tenants", c.Settings.Core().CheckBounds(entries, coflow.Rate(slowest.Capacity)))
 	}
 	return errors.Join(v.problems...)
 }
@@ -92,7 +101,11 @@ func (v *validation) unique(where, thing string) {
 
 func (v *validation) name(kind, name string) (where string) {
 	where = fmt.Sprintf("%s %q", kind, name)
-	v.note(kind, trust.CheckName(name))
+	if kind == "tenant" {
+		v.note(kind, trust.CheckTenantName(name))
+	} else {
+		v.note(kind, trust.CheckName(name))
+	}
 	v.unique(where, "the name of "+where)
 	return where
 }

@@ -45,15 +45,23 @@ func (r Rate) String() string {
 
 // Set parses a port's capacity.
 func (r *Rate) Set(text string) error {
+	parsed, ok := parseRate(text)
+	if !ok {
+		return fmt.Errorf("%q is not a rate%s: write it like 25Gbps or 100Mbps", text, lackOfUnit(text))
+	}
+	*r = parsed
+	return r.check()
+}
+
+func parseRate(text string) (Rate, bool) {
 	for _, unit := range rateUnits {
 		if number, ok := strings.CutSuffix(text, unit.suffix); ok {
 			if n, err := strconv.ParseFloat(strings.TrimSpace(number), 64); err == nil {
-				*r = Rate(n * float64(unit.size))
-				return r.check()
+				return Rate(n * float64(unit.size)), true
 			}
 		}
 	}
-	return fmt.Errorf("%q is not a rate%s: write it like 25Gbps or 100Mbps", text, lackOfUnit(text))
+	return 0, false
 }
 
 // lackOfUnit names that cause, if the text is a bare number.

@@ -12,87 +12,60 @@ import (
 // had moved all of that excess. Its coflows in higher queues are judged by their own count, so a tenant's giant does not
 // cost it its small shuffles.
 
-// A tenant is what a gate knows of one tenant.
-type tenant struct {
-	id     coflow.Tenant
-	weight float64
-	seenAt coflow.Time // when it was last active, or Never until its first review
-
-	// These fields are for the slice. Amounts are in bytes.
-	shares      [Healthy + 1]share
-	deficit     float64 // what its flows have been due on both of their ports, less all that they have moved
-	carriedOver float64 // the deficits of flows that were given up, which go to its other flows
-	matchBudget float64 // how much of the other ports' reservations this one may still match
-	backlog     []*Flow // during a review
-	uplink      uplinkAccount
-
-	dueThere coflow.Rate // the sum of what its flows' other ports had advertised at the last review
-
-	largeProbes pifo   // one flow of each coflow that waits for the grant of one
-	probeTurn   uint64 // when it last had its turn at those
-
-	// These fields are for the allowance. The arrays are by queue.
+// An allowanceAccount is a department's, since its teams could otherwise split a shuffle among them. The arrays are by queue.
+type allowanceAccount struct {
 	ranksAs [policy.MaxQueues]uint8        // the highest queue in which its coflows are served
 	used    [policy.MaxQueues]coflow.Bytes // since the last review
-	excess  [policy.MaxQueues]coflow.Bytes // used in that queue and those above, beyond the tenant's share
+	excess  [policy.MaxQueues]coflow.Bytes // used in that queue and those above, beyond its share
 	waiting int                            // during a review, its backlogged coflows in the top queues
 }
 
-// tenant finds or adds a ticket's tenant.
-func (g *Gate) tenant(ticket coflow.Ticket) *tenant {
-	for _, t := range g.tenants {
-		if t.id == ticket.Tenant {
-			return t
-		}
-	}
-	t := &tenant{id: ticket.Tenant, weight: ticket.Weight, seenAt: coflow.Never}
-	g.tenants = append(g.tenants, t)
-	return t
+// ranksAs is the coflow's queue, or a lower one if its tenant is over its allowance. The coflow must have a flow here.
+func (c *Coflow) ranksAs() uint8 { return max(c.queue, c.tenant.department.ranksAs[c.queue]) }
+
+func (c *Coflow) isBacklogged() bool {
+	return slices.ContainsFunc(c.flows, func(f *Flow) bool { return f.health != Absent })
 }
 
-// meterAllowances brings the allowances up to date, and forgets the tenants that have been gone for long.
+// meterAllowances brings the allowances up to date.
 func (g *Gate) meterAllowances(now coflow.Time) {
 	for _, c := range g.coflows {
 		c.tenant.seenAt = now
-		if c.queue < policy.TopQueues && slices.ContainsFunc(c.flows, func(f *Flow) bool { return f.health != Absent }) {
-			c.tenant.waiting++
+		if c.queue < policy.TopQueues && c.isBacklogged() {
+			c.tenant.department.waiting++
 		}
 	}
 	weights := 0.0
-	for _, t := range g.tenants {
+	for _, d := range g.departments {
+		weights += d.weight
+	}
+	for _, d := range g.departments {
 		var none [policy.MaxQueues]coflow.Bytes
-		if t.seenAt > now || t.used != none || t.excess != none {
-			t.seenAt = now
+		was, present := d.ranksAs, false
+		for _, t := range d.teams {
+			if t.seenAt > now || d.used != none || d.excess != none {
+				t.seenAt = now
+			}
+			present = present || t.seenAt == now
 		}
-		weights += t.weight
-	}
-	for _, t := range g.tenants {
-		was := t.ranksAs
-		if g.terms.Rules.Promises() && (t.seenAt == now || was[0] > 0) {
-			g.meter(t, t.weight/weights)
+		if g.terms.Rules.Promises() && (present || was[0] > 0) {
+			g.meter(&d.allowanceAccount, d.weight/weights)
 		} else {
-			clear(t.ranksAs[:])
-			clear(t.excess[:])
+			clear(d.ranksAs[:])
+			clear(d.excess[:])
 		}
-		clear(t.used[:])
-		t.waiting = 0
-		if t.ranksAs != was {
-			g.rerankTenant(t)
-		}
-	}
-	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool { return now-t.seenAt >= tenantMemory })
-}
-
-func (g *Gate) rerankTenant(t *tenant) {
-	for _, c := range g.coflows {
-		if c.tenant == t {
-			g.rerank(c)
+		clear(d.used[:])
+		d.waiting = 0
+		if d.ranksAs != was {
+			for _, t := range d.teams {
+				g.rerankTenant(t)
+			}
 		}
 	}
 }
 
 // meter moves what a tenant has used into its excess, and works out where its queues now rank.
-func (g *Gate) meter(t *tenant, share float64) {
+func (g *Gate) meter(t *allowanceAccount, share float64) {
 	rules := g.terms.Rules
 	period := g.terms.Capacity.Over(ReviewPeriod)
 	flooding := t.waiting >= floodCoflows

@@ -13,6 +13,7 @@ type Coflow struct {
 	flows  []*Flow
 
 	queue    uint8
+	urgency  coflow.Urgency
 	factor   float64      // the score that a byte through this port counts for
 	bytes    coflow.Bytes // attained through this port, with any that were inherited
 	busiest  coflow.Bytes // attained through any port or buffered for it, as the host has heard
@@ -39,10 +40,10 @@ func (c *Coflow) Attained() coflow.Bytes { return c.bytes }
 
 // ThrottledTo is the lower queue in which the coflow is served because its tenant has used its allowance, or else 0.
 func (c *Coflow) ThrottledTo() uint8 {
-	if c.tenant == nil || c.tenant.ranksAs[c.queue] <= c.queue {
+	if c.tenant == nil || c.ranksAs() == c.queue {
 		return 0
 	}
-	return c.tenant.ranksAs[c.queue]
+	return c.ranksAs()
 }
 
 // Flows are the coflow's flows at the gate.

@@ -12,16 +12,20 @@
 //		g.Grant(now, f, n)
 //	}
 //
-// The gate passes over the first flow only if its path is congested (congestion.go, yield.go). Everything else in this package only changes ranks:
+// The gate passes over the first flow only if its path is congested (congestion.go, yield.go), or its tenant is at its
+// cap (cap.go). Everything else in this package only changes ranks:
 //
 //   - A coflow falls to lower queues as it attains service (coflow.go).
 //   - A tenant that has had more than its share ranks lower for a while: the allowance (allowance.go).
 //   - A tenant that is behind on its share of the slice has some bytes reserved, which rank above large coflows
 //     (slice.go, and share.go for what each flow is due).
+//     A minimum is a larger share of that kind (minimum.go).
+//   - The large coflows of a tenant that is well behind its weighted share of the port go before the others' (fair.go).
+//   - A large coflow ranks just behind its tenant's more urgent ones (urgency.go).
 //   - A large coflow ranks higher while it is within the rate that the leader has planned (planned.go).
 //   - A probe ranks above all else for a few bytes (Probe, in flow.go).
 //
-// Review does the work on allowances and the slice, once in each ReviewPeriod.
+// Review does the work on allowances, shares and urgencies, once in each ReviewPeriod.
 //
 // # How fast
 //

@@ -137,6 +137,14 @@ func (g *Gate) ProbeFor(now coflow.Time, f *Flow, peer coflow.Host, n coflow.Byt
 // Queue returns the queue in which the flow is served.
 func (f *Flow) Queue() uint8 { return f.state.RanksAs }
 
+// BulkPlace orders the flows of BulkClass as their ranks do, but coarsely. It is below policy.MaxQueues.
+func (f *Flow) BulkPlace() uint8 {
+	if f.state.Behind > 0 { // No flow of that class is in a top queue, so those places are free.
+		return min(f.state.Behind, policy.TopQueues) - 1
+	}
+	return min(f.state.RanksAs, policy.MaxQueues-1)
+}
+
 // Probed reports whether the flow waits for a probe's grant.
 func (f *Flow) Probed() bool { return f.state.Probed }
 
@@ -173,7 +181,10 @@ func (g *Gate) refresh(f *Flow) {
 	c := f.coflow
 	s := &f.state
 	s.Queue = c.queue
-	s.RanksAs = max(c.queue, c.tenant.ranksAs[c.queue])
+	s.RanksAs, s.Behind, s.AfterUrgent = c.ranksAs(), c.tenant.behind, 0
+	if s.RanksAs >= policy.TopQueues {
+		c.yieldToUrgent(s)
+	}
 	s.Planned = c.planned > 0
 	s.Passed = f.granted
 	s.Reserved = f.granted < f.Reserved()
@@ -204,7 +215,7 @@ func (g *Gate) requeue(f *Flow, need Need) {
 		// arrival, because each receiver has set its port aside, and credit that goes back still counts against the limit there.
 		rank.Turn = e.since
 	}
-	queued := e.waits && !f.paused
+	queued := e.waits && !f.paused && !g.isHeld(f, need)
 	if need == NeedGrant {
 		g.requeueProbe(f, queued)
 		queued = queued && !g.ranksAsLargeProbe(f)

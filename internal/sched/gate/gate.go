@@ -11,6 +11,7 @@ import (
 // Terms are what a lease, or the lack of one, tells a gate.
 type Terms struct {
 	Rules    *policy.Rules
+	Tenants  *policy.Tenants
 	Capacity coflow.Rate
 	Floor    bool         // the host has no lease
 	MaxFrame coflow.Bytes // a cap on one grant, or 0
@@ -43,6 +44,14 @@ type Gate struct {
 	tenants []*tenant
 	active  [Healthy + 1]activeSet // by the least health that a flow must have to count
 
+	departments  []*department
+	dividedAt    coflow.Time    // when reviewShares last ran
+	accounts     []*fairAccount // its scratch
+	holdsTenants bool           // some cap may have a hold
+
+	lagging  []*Flow // see keepPace
+	nextPace coflow.Time
+
 	newFlows []*Flow     // those for ServeNewFlows
 	paused   []*Flow     // the flows that have used up their rate at the floor
 	nextPlan coflow.Time // when planned rates are next paid, or Never
@@ -51,7 +60,7 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{side: side, windows: newWindows(), nextPlan: coflow.Never}
+	g := &Gate{side: side, windows: newWindows(), nextPlan: coflow.Never, dividedAt: now}
 	g.bucket = bucket{free: now - minDepth, depth: minDepth}
 	g.SetTerms(now, t)
 	return g
@@ -73,16 +82,15 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 		g.bucket.rate *= floorPortShare
 	}
 	g.sizeFrames()
-	if !t.Rules.Promises() { // Such a policy has no allowances, and may have fewer queues.
-		for _, tenant := range g.tenants {
-			clear(tenant.ranksAs[:])
-		}
+	for _, tenant := range g.tenants {
+		g.applyTerms(tenant)
 	}
-	if rulesChanged {
-		for _, c := range g.coflows {
+	g.reviewMinimums(now)
+	for _, c := range g.coflows {
+		if rulesChanged {
 			g.Place(now, c, 0, c.factor, 0)
-			g.rerank(c)
 		}
+		g.rerank(c)
 	}
 }
 
@@ -181,6 +189,9 @@ func (g *Gate) Quota(f *Flow) coflow.Bytes {
 		n = max(n, g.probeFrame())
 	}
 	n = min(n, f.RankEnds()-f.granted)
+	if most := f.coflow.tenant.leastCap; most > 0 && !f.state.Probed {
+		n = min(n, max(most.Over(capFrame), 1))
+	}
 	if c := f.coflow; c.queue == 0 { // A wide coflow must not ride the top queue for a whole frame.
 		n = min(n, max(c.demoteAt-c.bytes, g.frame/8, 1))
 	}
@@ -236,7 +247,10 @@ func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 	if g.side == coflow.Egress && f.follower == nil {
 		g.windows.payload.add(now, n)
 	}
-	if f.state.Reserved {
+	if f.state.Reserved && g.isPaced(f.coflow.tenant) {
+		f.state.VirtualClock += (sliceMargin * g.share(f)).Time(n)
+		f.state.Overdue = f.state.Overdue && f.lags(now)
+	} else if f.state.Reserved {
 		f.state.VirtualClock += g.share(f).Time(n)
 	}
 	f.state.Probed = false
@@ -245,6 +259,9 @@ func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 		f.state.Served = g.nextTurn()
 	}
 	g.charge(f, n)
+	if t := f.coflow.tenant; t.leastCap > 0 {
+		g.chargeCaps(now, t, n)
+	}
 }
 
 // Asked sends a flow that has asked for credit behind its coflow's other flows.
@@ -267,6 +284,8 @@ func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
 	if !g.terms.Floor {
 		g.bucket.refund(n)
 	}
+	f.coflow.tenant.cap.refund(n)
+	f.coflow.tenant.department.cap.refund(n)
 	g.charge(f, -n)
 }
 
@@ -297,7 +316,8 @@ func (g *Gate) charge(f *Flow, n coflow.Bytes) {
 	planned := c.planned > 0
 	f.granted += n
 	c.bytes += n
-	c.tenant.used[queue] += n
+	c.tenant.fair.moved += n
+	c.tenant.department.used[queue] += n
 	if c.bytes >= c.demoteAt {
 		g.demote(c)
 	}
@@ -316,5 +336,5 @@ func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}
-	return min(g.nextPlan, g.unpause(now), g.tickAside(now), g.probes.resumeAt())
+	return min(g.nextPlan, g.unpause(now), g.easeCaps(now), g.keepPace(now), g.tickAside(now), g.probes.resumeAt())
 }

@@ -37,8 +37,11 @@ type grant struct {
 	n    coflow.Bytes
 }
 
+// newBench keeps weights from dividing the port, since they would serve the flows that tests leave to the slice. See withTenants.
 func newBench(capacity coflow.Rate, floor bool) *bench {
-	terms := Terms{Rules: policy.New(coflow.DefaultSettings()), Capacity: capacity, Floor: floor}
+	settings := coflow.DefaultSettings()
+	settings.ShareLag = time.Hour
+	terms := Terms{Rules: policy.New(settings), Capacity: capacity, Floor: floor}
 	return &bench{Gate: New(0, coflow.Ingress, terms), pairs: map[*Flow]pair{}}
 }
 

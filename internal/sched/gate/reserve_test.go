@@ -130,7 +130,7 @@ func TestAFloodIsAllowedOnlyItsTrueShare(t *testing.T) {
 			f = b.add(0, 1, 0)
 		}
 		for range 20 { // The tenant uses a fifth of the port for 2 s, and its share is a twentieth.
-			f.coflow.tenant.used[0] = fullPort.Over(ReviewPeriod) / 5
+			f.coflow.tenant.department.used[0] = fullPort.Over(ReviewPeriod) / 5
 			b.reviewFor(ReviewPeriod)
 		}
 		if got := f.coflow.ThrottledTo() > policy.TopQueues; got != throttled {

@@ -56,12 +56,14 @@ func (g *Gate) SetBacklog(now coflow.Time, f *Flow, health Health) {
 	}
 	t := f.coflow.tenant
 	g.accrue(now, f)
+	waited := t.isBacklogged()
 	for h := f.health + 1; h <= health; h++ {
 		g.countActive(t, h, 1)
 	}
 	for h := health + 1; h <= f.health; h++ {
 		g.countActive(t, h, -1)
 	}
+	t.followBacklog(now, waited)
 	if f.health == Absent {
 		g.countBacklogged(now, f.coflow, 1)
 	} else if health == Absent {
@@ -108,11 +110,17 @@ func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
 			g.active[h].weights += weight - t.weight
 		}
 		t.weight = weight
+		g.applyTerms(t)
 	}
 }
 
 // advance brings virtual time, and one tenant's shares, up to date.
 func (g *Gate) advance(now coflow.Time, t *tenant) {
+	var minimum float64 // what each flow of a working peer has been due of that, in seconds of the whole slice
+	if working := t.shares[Suspect].flows; t.minimum > 0 && working > 0 {
+		minimum = (now - t.advancedAt).Seconds() * float64(minimumMargin*t.minimum/g.sliceRate()) / float64(working)
+	}
+	t.advancedAt = now
 	for h := Silent; h <= Healthy; h++ {
 		set := &g.active[h]
 		s := &t.shares[h]
@@ -121,7 +129,11 @@ func (g *Gate) advance(now coflow.Time, t *tenant) {
 		}
 		set.at = now
 		if s.flows > 0 {
-			s.perFlow += (set.virtualTime - s.virtualTime) * t.weight / float64(s.flows)
+			due := (set.virtualTime - s.virtualTime) * t.weight / float64(s.flows)
+			if h >= Suspect {
+				due = max(due, minimum)
+			}
+			s.perFlow += due
 		}
 		s.virtualTime = set.virtualTime
 	}
@@ -172,9 +184,9 @@ func (g *Gate) tight() bool {
 	return g.sliceRate()+g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice) > g.bucket.rate
 }
 
-// tenantShare is a tenant's part of the slice among the flows of some health, as things stand.
+// tenantShare is a tenant's part of the slice among the flows of some health, as things stand, or its minimum if that is more.
 func (g *Gate) tenantShare(t *tenant, h Health) coflow.Rate {
-	return g.terms.Capacity * coflow.Rate(g.terms.Rules.Slice*t.weight/max(g.active[h].weights, t.weight))
+	return max(g.terms.Capacity*coflow.Rate(g.terms.Rules.Slice*t.weight/max(g.active[h].weights, t.weight)), t.minimum)
 }
 
 // share is a flow's equal part of its tenant's share.
@@ -206,5 +218,9 @@ func (g *Gate) Entitled(f *Flow) coflow.Rate {
 	if f.health == Absent {
 		return 0
 	}
-	return min(g.share(f), f.advertisedThere/headroom)
+	share := g.share(f)
+	if t := f.coflow.tenant; t.leastCap > 0 {
+		share = min(share, t.leastCap/coflow.Rate(t.shares[f.health].flows))
+	}
+	return min(share, f.advertisedThere/headroom)
 }

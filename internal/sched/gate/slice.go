@@ -107,12 +107,14 @@ func (f *Flow) Moved(n coflow.Bytes) {
 // Unread says that n of the bytes that have moved lie in front of a resting reader, and so have not served its tenant.
 func (f *Flow) Unread(n coflow.Bytes) { f.pay(-float64(n)) }
 
-// Review deals the slice and meters the allowances. It returns the flows whose other ends must hear from this one.
+// Review deals the slice, meters the allowances and orders the tenants. It returns the flows whose other ends must hear from this one.
 func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
 	for i := range g.aside.paths {
 		g.aside.paths[i].due = 0
 	}
 	if g.terms.Rules.Promises() {
+		g.reviewMinimums(now)
+		g.forgetLagging()
 		for _, c := range g.coflows {
 			for _, f := range c.flows {
 				g.listBacklog(now, f)
@@ -123,6 +125,11 @@ func (g *Gate) Review(now coflow.Time) (tell []*Flow) {
 		}
 	}
 	g.meterAllowances(now)
+	if g.terms.Rules.Promises() {
+		g.reviewShares(now)
+		g.reviewUrgencies()
+	}
+	g.forgetTenants(now)
 	g.reviewEstimates()
 	return tell
 }
@@ -138,7 +145,9 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 	t := f.coflow.tenant
 	t.backlog = append(t.backlog, f)
 	g.aside.paths[f.path].due += g.Entitled(f)
-	if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
+	if f.state.Reserved && g.isPaced(t) {
+		g.watchPace(now, f)
+	} else if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
 		f.state.Overdue = true
 		g.rewindClock(now, f)
 		g.refresh(f)

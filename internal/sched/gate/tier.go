@@ -15,7 +15,7 @@ func (g *Gate) Tier(f *Flow, offset coflow.Bytes) policy.Tier {
 
 // keepTier comes before a grant of n bytes, which must keep the first tier even if the flow's next bytes have another.
 func (f *Flow) keepTier(n coflow.Bytes) {
-	if f.rank.Level != policy.Bulk {
+	if f.rank.Level < policy.Behind {
 		f.firstTierUpTo = f.granted + n
 	}
 }

@@ -71,6 +71,23 @@ const (
 	headroom = 2
 )
 
+// Minimums and caps.
+const (
+	// minimumMargin is sliceMargin for a minimum. It is small, since it comes out of the other tenants' shares.
+	minimumMargin = 1.02
+	// minimumLag is how far a minimum's reserved bytes may fall behind their pace before they pass the top queues. They are looked
+	// at once in each paceStep.
+	minimumLag = 150 * time.Millisecond
+	paceStep   = 5 * time.Millisecond
+	// mostPromised is the part of a port that the slice and all minimums together may take.
+	mostPromised = 0.98
+	// These three are in time of a cap, and add up to under 5% of a second. capDepth is how much idle time its bucket makes up for,
+	// capOverdraft is how far small coflows may go beyond that, and capFrame is the largest grant.
+	capDepth     = 20 * time.Millisecond
+	capOverdraft = 15 * time.Millisecond
+	capFrame     = 8 * time.Millisecond
+)
+
 // The allowance.
 const (
 	// allowance is the excess that costs a tenant nothing. With an excess of maxExcess it goes last.

@@ -27,7 +27,7 @@ type sendScheduler struct {
 	nextTimeout   coflow.Time
 	repeatsPaidAt coflow.Time                   // a token bucket; see mustRepeatAsk
 	committed     [gate.BulkClass + 1]windowUse // by class, the sum of the flows' commitments
-	bulkCommitted [policy.MaxQueues]windowUse   // that of BulkClass, by queue
+	bulkCommitted [policy.MaxQueues]windowUse   // that of BulkClass, by gate.Flow.BulkPlace
 }
 
 // An askState says how a flow's asks for credit have fared.
@@ -110,12 +110,9 @@ func (s *sendScheduler) commit(out *Outbound, amount coflow.Bytes, class gate.Cl
 	out.amount = amount
 	out.class = class
 	out.path = out.gated.Path()
-	out.queue = bulkQueueOf(&out.gated)
+	out.queue = out.gated.BulkPlace()
 	s.countCommitment(&out.commitment, out.amount)
 }
-
-// bulkQueueOf is a flow's index in bulkCommitted. Some baselines have more queues than that.
-func bulkQueueOf(f *gate.Flow) uint8 { return min(f.Queue(), policy.MaxQueues-1) }
 
 func (s *sendScheduler) countCommitment(c *commitment, n coflow.Bytes) {
 	s.committed[c.class][c.path] += n
@@ -149,7 +146,7 @@ func (s *sendScheduler) hasRoom(f *gate.Flow) bool {
 	room := s.askRoom(class, f.Path(), s.window.isUnbraked(&out.flow))
 	// A lane's credit is used in order of rank. So that of lower queues lies idle while this flow sends, and must not shut it out.
 	if class == gate.BulkClass && out.lane != nil {
-		for _, lower := range s.bulkCommitted[bulkQueueOf(f)+1:] {
+		for _, lower := range s.bulkCommitted[f.BulkPlace()+1:] {
 			room += lower[f.Path()]
 		}
 	}

@@ -127,6 +127,7 @@ func (cs *Coflows) place(now coflow.Time) {
 		}
 		for side, g := range cs.gates {
 			g.Place(now, &c.ports[side].gated, c.terms.Queue, float64(c.terms.Factor), c.terms.Rates[side])
+			g.SetUrgency(&c.ports[side].gated, c.terms.Urgency)
 		}
 	}
 }

@@ -90,6 +90,7 @@ func (a *testHost) start() {
 func (a *testHost) lease(edit func(*wire.Lease)) {
 	a.leases++
 	l := wire.Lease{Host: a.id, Incarnation: a.incarnation, Fence: wire.Fence{Term: 2, Seq: a.leases}, Answers: a.net.now, Settings: coflow.DefaultSettings(), Capacity: port}
+	l.Settings.ShareLag = time.Hour // Weights would otherwise serve the flows that these tests leave to the slice and to probes.
 	edit(&l)
 	a.Lease(a.net.now, &l)
 }

@@ -180,6 +180,7 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 // publishTerms ends a look.
 func (f *flow) publishTerms(window coflow.Bytes) {
 	terms := f.lane.terms
+	terms.Capped = f.gated.Capped()
 	terms.Window, terms.Standing, terms.Busiest = window, f.lane.allowed, f.coflow.busiest()
 	if f.side == coflow.Ingress { // Its count there waits for the senders' announcements.
 		terms.Busiest = max(terms.Busiest, f.coflow.ports[f.side].gated.Attained()-f.coflow.ticket.Inherited)

@@ -41,7 +41,7 @@ func (h *Host) Lease(now coflow.Time, l *wire.Lease) {
 // applyNews acts on a lease's news.
 func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 	for _, t := range l.Tenants {
-		h.LearnWeight(now, wire.SetupVersion{Epoch: l.Fence.Epoch, Revision: l.Revision}, t.Tenant, t.Weight)
+		h.terms.LearnWeight(now, wire.SetupVersion{Epoch: l.Fence.Epoch, Revision: l.Revision}, t.Tenant, t.Weight)
 	}
 	for _, terms := range l.Coflows {
 		if c := h.Coflows.byID[terms.Coflow]; c != nil {
@@ -87,7 +87,7 @@ func (h *Host) Leased() bool { return !h.terms.AtFloor() }
 // Learn is [lease.Terms.Learn].
 func (h *Host) Learn(now coflow.Time, s Setup) { h.terms.Learn(now, s) }
 
-// LearnWeight is [lease.Terms.LearnWeight].
-func (h *Host) LearnWeight(now coflow.Time, version wire.SetupVersion, tenant coflow.Tenant, value float64) {
-	h.terms.LearnWeight(now, version, tenant, value)
+// LearnTenants is [lease.Terms.LearnTenants].
+func (h *Host) LearnTenants(now coflow.Time, version wire.SetupVersion, tenants []coflow.TenantEntry) {
+	h.terms.LearnTenants(now, version, tenants)
 }

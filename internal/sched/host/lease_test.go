@@ -36,7 +36,7 @@ func TestTheFloorFollowsTheNewestSetup(t *testing.T) {
 func TestAFlowHasItsTenantsNewestWeight(t *testing.T) {
 	s := newTestNet(t, 2)
 	a := s.hosts[0]
-	a.LearnWeight(s.now, wire.SetupVersion{Revision: 5}, 2, 3)
+	a.terms.LearnWeight(s.now, wire.SetupVersion{Revision: 5}, 2, 3)
 	s.tenant = 1
 	light := s.giantFlow(coflow.FlowKey{Coflow: 1}, 0, 1)
 	s.tenant = 2
@@ -53,9 +53,9 @@ func TestAFlowHasItsTenantsNewestWeight(t *testing.T) {
 		l.Revision = 7
 		l.Tenants = []wire.TenantTerms{{Tenant: 2, Weight: 9}}
 	})
-	a.LearnWeight(s.now, wire.SetupVersion{Revision: 6}, 2, 5)
+	a.terms.LearnWeight(s.now, wire.SetupVersion{Revision: 6}, 2, 5)
 	want("after a lease and an older directory", 9)
 	a.expireLease()
-	a.LearnWeight(s.now, wire.SetupVersion{Revision: 8}, 2, 2)
+	a.terms.LearnWeight(s.now, wire.SetupVersion{Revision: 8}, 2, 2)
 	want("after a newer directory at the floor", 2)
 }

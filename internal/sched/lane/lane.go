@@ -80,6 +80,7 @@ var Last = Rank{Level: math.MaxUint8}
 type Terms struct {
 	Rank   Rank
 	Urgent bool
+	Capped bool // Its tenant has a cap, so the kernel leaves its grants to the core.
 	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime.
 	Minimum bool
 	Window  coflow.Bytes // A sender asks for no more than this beyond what has moved.

@@ -58,6 +58,7 @@ type activeCoflow struct {
 	awaitsScoring bool // The coflow is in its shard's toScore.
 	planned       bool // The coflow may have rates.
 	queue         uint8
+	jobsUrgency   coflow.Urgency
 	factor        float32 // the score that a byte through one port counts for
 	lifecycle
 

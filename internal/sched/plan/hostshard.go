@@ -269,7 +269,7 @@ func (h *host) takeTerms(l *wire.Lease) {
 		if hc == nil || !hc.hasUnsentTerms {
 			return true
 		}
-		l.Coflows = append(l.Coflows, wire.CoflowTerms{Coflow: t.id, Queue: c.queue, Factor: c.factor, Rates: hc.rates})
+		l.Coflows = append(l.Coflows, wire.CoflowTerms{Coflow: t.id, Queue: c.queue, Urgency: c.jobsUrgency, Factor: c.factor, Rates: hc.rates})
 		if !slices.ContainsFunc(l.Tenants, func(named wire.TenantTerms) bool { return named.Tenant == c.ticket.Tenant }) {
 			l.Tenants = append(l.Tenants, wire.TenantTerms{Tenant: c.ticket.Tenant, Weight: c.weight})
 		}

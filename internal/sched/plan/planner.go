@@ -190,6 +190,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		weight:      s.planner.weightOf(a.Ticket),
 		statedHosts: len(a.Hosts),
 		expected:    a.Expected,
+		jobsUrgency: a.Urgency,
 		admittedAt:  now,
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}

@@ -70,9 +70,13 @@ func (p *Planner) Take(now coflow.Time, t Turn) {
 func (s *coflowShard) applyChanges(now coflow.Time) {
 	for _, change := range s.changes {
 		switch c := s.coflows.find(change.Coflow); {
-		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed.
+		case change.Kind == Admit && c != nil: // An adopted ticket has been redeemed, or the urgency has changed.
 			c.turnover, c.idle = max(c.turnover, change.Admission.Turnover), change.Admission.Idle
 			c.ticket.Width, c.expected = change.Admission.Ticket.Width, change.Admission.Expected
+			if c.jobsUrgency != change.Admission.Urgency {
+				c.jobsUrgency = change.Admission.Urgency
+				c.sendTermsToAll(soon)
+			}
 		case change.Kind == Admit && change.Admission.Ended:
 			s.finalCounts.inherit(now, change.Admission)
 		case change.Kind == Admit:

@@ -65,7 +65,8 @@ type Admission struct {
 	Hosts    []coflow.Host // the hosts that the job stated, if any
 	Idle     time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long; 0 for the cluster's.
 	Expected coflow.Bytes  // what its job's earlier runs suggest that it will deliver, or 0
-	Progress Progress      // what earlier leaders have saved
+	Urgency  coflow.Urgency
+	Progress Progress // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
 	// Ended says that only its count is left, which an earlier leader has not settled. See finalcounts.go.

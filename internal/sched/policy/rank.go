@@ -8,14 +8,18 @@ type Level uint8
 
 // The levels.
 const (
-	Overdue  Level = iota // probes, and reserved bytes that have waited long enough for the top queues
-	Top                   // the top queues
-	Reserved              // bytes of the slice
-	Planned               // coflows within their planned rates, where those come before the queues
-	Bulk                  // the lower queues, and tenants over their allowance
+	Overdue  Level                   = iota // probes, and reserved bytes that have waited long enough for the top queues
+	Top                                     // the top queues
+	Reserved                                // bytes of the slice
+	Planned                                 // coflows within their planned rates, where those come before the queues
+	Behind                                  // the first of BehindLevels, for what would be Bulk if its tenant were not behind its weighted share
+	Bulk     = Behind + BehindLevels        // the lower queues, and tenants over their allowance
 
-	Levels = aaloQueues
+	Levels = max(int(Bulk)+1, aaloQueues)
 )
+
+// BehindLevels is how many of the tenants that are behind a gate tells apart. The others share the last level.
+const BehindLevels = 8
 
 // A Rank is a flow's place at a gate. Its fields are compared in order, and the lower goes first.
 type Rank struct {
@@ -36,6 +40,10 @@ type FlowState struct {
 	Queue   uint8          // its coflow's
 	RanksAs uint8          // that queue, or a lower one if its tenant is over its allowance
 	Planned bool           // its coflow is within its planned rate
+	// Behind is 0, unless its tenant is well behind its weighted share. It is then 1 for the furthest behind, and so on.
+	Behind uint8
+	// AfterUrgent is 0, unless RanksAs is that of a more urgent coflow of its tenant. It is then its coflow.Urgency.Place.
+	AfterUrgent uint8
 
 	// These order the flows of one coflow.
 	Passed coflow.Bytes // through this gate
@@ -76,6 +84,10 @@ const (
 func rankDefault(s *FlowState) Rank {
 	// Each queue has an odd place, which leaves an even one in front of it for coflows within their planned rates.
 	place := 2*uint64(s.RanksAs) + 1
+	bulk := Bulk
+	if s.Behind > 0 {
+		bulk = Behind + Level(s.Behind-1)
+	}
 	switch {
 	case s.IsLargeProbe(): // These can fill a port, so they take turns, behind the slice.
 		return Rank{Overdue, 2, uint64(s.LargeProbeAt)}
@@ -87,10 +99,12 @@ func rankDefault(s *FlowState) Rank {
 		return s.inQueue(Top, place)
 	case s.Reserved:
 		return s.inSlice(Reserved)
+	case s.AfterUrgent > 0:
+		return s.afterUrgent(bulk, place)
 	case s.Planned && s.RanksAs == s.Queue: // Planned rates go before whatever the planned queues get beyond them.
-		return s.inQueue(Bulk, 2*uint64(min(s.Queue, firstPlannedQueue)))
+		return s.inQueue(bulk, 2*uint64(min(s.Queue, firstPlannedQueue)))
 	}
-	return s.inQueue(Bulk, place)
+	return s.inQueue(bulk, place)
 }
 
 // rankAalo makes each queue a level, in which the oldest coflow goes first.
@@ -117,6 +131,15 @@ func rankRoundRobin(s *FlowState) Rank {
 func (s *FlowState) inQueue(level Level, place uint64) Rank {
 	arrival := min(s.order(), 1<<queueShift-1)
 	return Rank{level, place<<placeShift | uint64(s.Queue)<<queueShift | arrival, s.turn()}
+}
+
+// afterUrgent is inQueue for the end of a place: after every real queue come the urgencies, and in each the coflows' own queues.
+// Those take the highest bits of the arrival's, so coflows that arrived within some microseconds take turns.
+func (s *FlowState) afterUrgent(level Level, place uint64) Rank {
+	const queueBits = placeShift - queueShift
+	own := s.inQueue(level, 0)
+	own.Coflow = place<<placeShift | uint64(MaxQueues+s.AfterUrgent)<<queueShift | own.Coflow>>queueBits
+	return own
 }
 
 // inSlice ranks reserved bytes by virtual clock: after tiny probes and before large ones, but those that yield last.

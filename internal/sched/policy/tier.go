@@ -15,9 +15,9 @@ const (
 // Tier returns that of bytes with a level and a queue. The baselines have only one.
 func (r *Rules) Tier(level Level, queue uint8) Tier {
 	switch {
-	case level != Bulk || !r.promises:
+	case level < Behind || !r.promises:
 		return 0
-	case queue < firstQueueOfLastTier:
+	case level < Bulk || queue < firstQueueOfLastTier:
 		return 1
 	}
 	return 2

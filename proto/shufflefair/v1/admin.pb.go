@@ -92,7 +92,9 @@ type Settings struct {
 	// A lease's lifetime.
 	Lease *durationpb.Duration `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	// enforce, or observe to hold nothing back. An update sets it for every host, also those that had their own.
-	Mode          *string `protobuf:"bytes,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Mode *string `protobuf:"bytes,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	// How far a tenant may fall behind its weighted share, in time of a port, before its large coflows go first. 0 for 500 ms.
+	ShareLag      *durationpb.Duration `protobuf:"bytes,6,opt,name=share_lag,json=shareLag,proto3" json:"share_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,67 @@ func (x *Settings) GetMode() string {
 	return ""
 }
 
+func (x *Settings) GetShareLag() *durationpb.Duration {
+	if x != nil {
+		return x.ShareLag
+	}
+	return nil
+}
+
+// A rate on each port. At most one field is set, and with neither it stands for none.
+type PortRate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mbps  float64                `protobuf:"fixed64,1,opt,name=mbps,proto3" json:"mbps,omitempty"`
+	// Of that port's capacity, from 0.001 to 1.
+	Part          float64 `protobuf:"fixed64,2,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortRate) Reset() {
+	*x = PortRate{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortRate) ProtoMessage() {}
+
+func (x *PortRate) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortRate.ProtoReflect.Descriptor instead.
+func (*PortRate) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PortRate) GetMbps() float64 {
+	if x != nil {
+		return x.Mbps
+	}
+	return 0
+}
+
+func (x *PortRate) GetPart() float64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
 // A status gives the limits in force. In an update, 0 brings back the default, which grows with the cluster.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +248,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[1]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +260,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[1]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +273,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Limits) GetActive() uint32 {
@@ -288,7 +351,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +363,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +376,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Counts) GetQueued() uint32 {
@@ -343,17 +406,20 @@ type Tenant struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Weight float64                `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
 	// The limits in force.
-	MaxActive     uint32   `protobuf:"varint,4,opt,name=max_active,json=maxActive,proto3" json:"max_active,omitempty"`
-	MaxQueued     uint32   `protobuf:"varint,5,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
-	TokenIds      []string `protobuf:"bytes,6,rep,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
-	Coflows       *Counts  `protobuf:"bytes,7,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	MaxActive uint32   `protobuf:"varint,4,opt,name=max_active,json=maxActive,proto3" json:"max_active,omitempty"`
+	MaxQueued uint32   `protobuf:"varint,5,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
+	TokenIds  []string `protobuf:"bytes,6,rep,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
+	Coflows   *Counts  `protobuf:"bytes,7,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	// Unset for none.
+	Min           *PortRate `protobuf:"bytes,8,opt,name=min,proto3" json:"min,omitempty"`
+	Cap           *PortRate `protobuf:"bytes,9,opt,name=cap,proto3" json:"cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +431,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +444,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -430,6 +496,20 @@ func (x *Tenant) GetCoflows() *Counts {
 	return nil
 }
 
+func (x *Tenant) GetMin() *PortRate {
+	if x != nil {
+		return x.Min
+	}
+	return nil
+}
+
+func (x *Tenant) GetCap() *PortRate {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
 type Host struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -468,7 +548,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +560,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +573,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Host) GetId() uint32 {
@@ -632,7 +712,7 @@ type Rack struct {
 
 func (x *Rack) Reset() {
 	*x = Rack{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +724,7 @@ func (x *Rack) String() string {
 func (*Rack) ProtoMessage() {}
 
 func (x *Rack) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +737,7 @@ func (x *Rack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rack.ProtoReflect.Descriptor instead.
 func (*Rack) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rack) GetName() string {
@@ -718,7 +798,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +810,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +823,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostList) GetHosts() []*Host {
@@ -782,7 +862,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +874,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +887,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetName() string {
@@ -904,7 +984,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +996,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1009,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusRequest) GetHosts() bool {
@@ -974,7 +1054,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1066,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1079,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusResponse) GetMember() string {
@@ -1150,7 +1230,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1242,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1255,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type FinishUpgradeResponse struct {
@@ -1189,7 +1269,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1281,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1294,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishUpgradeResponse) GetPreviousProtocol() uint32 {
@@ -1255,7 +1335,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1347,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1360,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Effort) GetReports() uint64 {
@@ -1354,7 +1434,7 @@ type GetMemberRequest struct {
 
 func (x *GetMemberRequest) Reset() {
 	*x = GetMemberRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1446,7 @@ func (x *GetMemberRequest) String() string {
 func (*GetMemberRequest) ProtoMessage() {}
 
 func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1459,7 @@ func (x *GetMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberRequest.ProtoReflect.Descriptor instead.
 func (*GetMemberRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type GetMemberResponse struct {
@@ -1394,7 +1474,7 @@ type GetMemberResponse struct {
 
 func (x *GetMemberResponse) Reset() {
 	*x = GetMemberResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1486,7 @@ func (x *GetMemberResponse) String() string {
 func (*GetMemberResponse) ProtoMessage() {}
 
 func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1499,7 @@ func (x *GetMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMemberResponse.ProtoReflect.Descriptor instead.
 func (*GetMemberResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetMemberResponse) GetMember() *Member {
@@ -1453,7 +1533,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1545,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1558,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1505,7 +1585,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1597,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1610,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -1549,19 +1629,24 @@ func (x *UpdateSettingsResponse) GetLimits() *Limits {
 
 type PutTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A name like data/etl makes it a team of the department data, which is added too if it is new.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 1 for a new tenant if unset.
 	Weight *float64 `protobuf:"fixed64,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
 	// 0 for the cluster's.
-	MaxActive     *uint32 `protobuf:"varint,3,opt,name=max_active,json=maxActive,proto3,oneof" json:"max_active,omitempty"`
-	MaxQueued     *uint32 `protobuf:"varint,4,opt,name=max_queued,json=maxQueued,proto3,oneof" json:"max_queued,omitempty"`
+	MaxActive *uint32 `protobuf:"varint,3,opt,name=max_active,json=maxActive,proto3,oneof" json:"max_active,omitempty"`
+	MaxQueued *uint32 `protobuf:"varint,4,opt,name=max_queued,json=maxQueued,proto3,oneof" json:"max_queued,omitempty"`
+	// What it is promised on each port while it is backlogged. Minimums that do not fit are refused.
+	Min *PortRate `protobuf:"bytes,5,opt,name=min,proto3" json:"min,omitempty"`
+	// The most that it gets on each port. A department's covers its teams together.
+	Cap           *PortRate `protobuf:"bytes,6,opt,name=cap,proto3" json:"cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1658,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1671,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -1617,6 +1702,20 @@ func (x *PutTenantRequest) GetMaxQueued() uint32 {
 	return 0
 }
 
+func (x *PutTenantRequest) GetMin() *PortRate {
+	if x != nil {
+		return x.Min
+	}
+	return nil
+}
+
+func (x *PutTenantRequest) GetCap() *PortRate {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
 type PutTenantResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1626,7 +1725,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1737,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1750,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1670,7 +1769,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1781,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1794,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1713,7 +1812,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1824,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1837,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type PutJobsRequest struct {
@@ -1752,7 +1851,7 @@ type PutJobsRequest struct {
 
 func (x *PutJobsRequest) Reset() {
 	*x = PutJobsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1863,7 @@ func (x *PutJobsRequest) String() string {
 func (*PutJobsRequest) ProtoMessage() {}
 
 func (x *PutJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1876,7 @@ func (x *PutJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutJobsRequest.ProtoReflect.Descriptor instead.
 func (*PutJobsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutJobsRequest) GetTenant() string {
@@ -1806,7 +1905,7 @@ type JobRuns struct {
 
 func (x *JobRuns) Reset() {
 	*x = JobRuns{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1917,7 @@ func (x *JobRuns) String() string {
 func (*JobRuns) ProtoMessage() {}
 
 func (x *JobRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1930,7 @@ func (x *JobRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRuns.ProtoReflect.Descriptor instead.
 func (*JobRuns) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobRuns) GetJob() string {
@@ -1856,7 +1955,7 @@ type PutJobsResponse struct {
 
 func (x *PutJobsResponse) Reset() {
 	*x = PutJobsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1967,7 @@ func (x *PutJobsResponse) String() string {
 func (*PutJobsResponse) ProtoMessage() {}
 
 func (x *PutJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1980,7 @@ func (x *PutJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutJobsResponse.ProtoReflect.Descriptor instead.
 func (*PutJobsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 // Give either a tenant or admin.
@@ -1897,7 +1996,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2008,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2021,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1957,7 +2056,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2068,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2081,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2008,7 +2107,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2119,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2132,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2054,7 +2153,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2165,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2178,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokenResponse) GetUnknown() bool {
@@ -2109,7 +2208,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2220,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2233,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Issuer) GetName() string {
@@ -2193,7 +2292,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2304,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2317,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2258,7 +2357,7 @@ type PutIssuerRequest struct {
 
 func (x *PutIssuerRequest) Reset() {
 	*x = PutIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2369,7 @@ func (x *PutIssuerRequest) String() string {
 func (*PutIssuerRequest) ProtoMessage() {}
 
 func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2382,7 @@ func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
 func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutIssuerRequest) GetIssuer() *Issuer {
@@ -2302,7 +2401,7 @@ type PutIssuerResponse struct {
 
 func (x *PutIssuerResponse) Reset() {
 	*x = PutIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2413,7 @@ func (x *PutIssuerResponse) String() string {
 func (*PutIssuerResponse) ProtoMessage() {}
 
 func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2426,7 @@ func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
 func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PutIssuerResponse) GetIssuer() *Issuer {
@@ -2346,7 +2445,7 @@ type RemoveIssuerRequest struct {
 
 func (x *RemoveIssuerRequest) Reset() {
 	*x = RemoveIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2457,7 @@ func (x *RemoveIssuerRequest) String() string {
 func (*RemoveIssuerRequest) ProtoMessage() {}
 
 func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2470,7 @@ func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveIssuerRequest) GetName() string {
@@ -2389,7 +2488,7 @@ type RemoveIssuerResponse struct {
 
 func (x *RemoveIssuerResponse) Reset() {
 	*x = RemoveIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2500,7 @@ func (x *RemoveIssuerResponse) String() string {
 func (*RemoveIssuerResponse) ProtoMessage() {}
 
 func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2513,7 @@ func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ListIssuersRequest struct {
@@ -2425,7 +2524,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2536,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2549,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ListIssuersResponse struct {
@@ -2462,7 +2561,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2573,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2586,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*Issuer {
@@ -2520,7 +2619,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2631,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2644,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -2614,7 +2713,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2725,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2738,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -2667,7 +2766,7 @@ type PutRackRequest struct {
 
 func (x *PutRackRequest) Reset() {
 	*x = PutRackRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2778,7 @@ func (x *PutRackRequest) String() string {
 func (*PutRackRequest) ProtoMessage() {}
 
 func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2791,7 @@ func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackRequest.ProtoReflect.Descriptor instead.
 func (*PutRackRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PutRackRequest) GetName() string {
@@ -2718,7 +2817,7 @@ type PutRackResponse struct {
 
 func (x *PutRackResponse) Reset() {
 	*x = PutRackResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2829,7 @@ func (x *PutRackResponse) String() string {
 func (*PutRackResponse) ProtoMessage() {}
 
 func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2842,7 @@ func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackResponse.ProtoReflect.Descriptor instead.
 func (*PutRackResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PutRackResponse) GetRack() *Rack {
@@ -2764,7 +2863,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2875,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2888,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -2814,7 +2913,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2925,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2938,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type ListTrafficRequest struct {
@@ -2854,7 +2953,7 @@ type ListTrafficRequest struct {
 
 func (x *ListTrafficRequest) Reset() {
 	*x = ListTrafficRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2965,7 @@ func (x *ListTrafficRequest) String() string {
 func (*ListTrafficRequest) ProtoMessage() {}
 
 func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2978,7 @@ func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
 func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListTrafficRequest) GetAfter() uint64 {
@@ -2911,7 +3010,7 @@ type ListTrafficResponse struct {
 
 func (x *ListTrafficResponse) Reset() {
 	*x = ListTrafficResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3022,7 @@ func (x *ListTrafficResponse) String() string {
 func (*ListTrafficResponse) ProtoMessage() {}
 
 func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3035,7 @@ func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
 func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
@@ -2987,7 +3086,7 @@ type ObservedCoflow struct {
 
 func (x *ObservedCoflow) Reset() {
 	*x = ObservedCoflow{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3098,7 @@ func (x *ObservedCoflow) String() string {
 func (*ObservedCoflow) ProtoMessage() {}
 
 func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3111,7 @@ func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
 func (*ObservedCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObservedCoflow) GetId() uint64 {
@@ -3097,7 +3196,7 @@ type ObservedPort struct {
 
 func (x *ObservedPort) Reset() {
 	*x = ObservedPort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3208,7 @@ func (x *ObservedPort) String() string {
 func (*ObservedPort) ProtoMessage() {}
 
 func (x *ObservedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3221,7 @@ func (x *ObservedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
 func (*ObservedPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObservedPort) GetHost() uint32 {
@@ -3178,17 +3277,21 @@ var File_shufflefair_v1_admin_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1ashufflefair/v1/admin.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\"\xcf\x01\n" +
+	"\x1ashufflefair/v1/admin.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\"\x87\x02\n" +
 	"\bSettings\x12\x1b\n" +
 	"\x06policy\x18\x01 \x01(\tH\x00R\x06policy\x88\x01\x01\x12\x19\n" +
 	"\x05slice\x18\x02 \x01(\x01H\x01R\x05slice\x88\x01\x01\x12\x19\n" +
 	"\x05scale\x18\x03 \x01(\x01H\x02R\x05scale\x88\x01\x01\x12/\n" +
 	"\x05lease\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12\x17\n" +
-	"\x04mode\x18\x05 \x01(\tH\x03R\x04mode\x88\x01\x01B\t\n" +
+	"\x04mode\x18\x05 \x01(\tH\x03R\x04mode\x88\x01\x01\x126\n" +
+	"\tshare_lag\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bshareLagB\t\n" +
 	"\a_policyB\b\n" +
 	"\x06_sliceB\b\n" +
 	"\x06_scaleB\a\n" +
-	"\x05_mode\"\xfa\x03\n" +
+	"\x05_mode\"2\n" +
+	"\bPortRate\x12\x12\n" +
+	"\x04mbps\x18\x01 \x01(\x01R\x04mbps\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\x01R\x04part\"\xfa\x03\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\x06active\x18\x01 \x01(\rH\x00R\x06active\x88\x01\x01\x12(\n" +
 	"\rtenant_active\x18\x02 \x01(\rH\x01R\ftenantActive\x88\x01\x01\x12(\n" +
@@ -3207,7 +3310,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06Counts\x12\x16\n" +
 	"\x06queued\x18\x01 \x01(\rR\x06queued\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\rR\x06active\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xd1\x01\n" +
+	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xa9\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3217,7 +3320,9 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\rR\tmaxQueued\x12\x1b\n" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
-	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\"\xc9\x03\n" +
+	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\x12*\n" +
+	"\x03min\x18\b \x01(\v2\x18.shufflefair.v1.PortRateR\x03min\x12*\n" +
+	"\x03cap\x18\t \x01(\v2\x18.shufflefair.v1.PortRateR\x03cap\"\xc9\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3319,14 +3424,16 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"~\n" +
 	"\x16UpdateSettingsResponse\x124\n" +
 	"\bsettings\x18\x01 \x01(\v2\x18.shufflefair.v1.SettingsR\bsettings\x12.\n" +
-	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"\xb4\x01\n" +
+	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"\x8c\x02\n" +
 	"\x10PutTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"max_active\x18\x03 \x01(\rH\x01R\tmaxActive\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"max_queued\x18\x04 \x01(\rH\x02R\tmaxQueued\x88\x01\x01B\t\n" +
+	"max_queued\x18\x04 \x01(\rH\x02R\tmaxQueued\x88\x01\x01\x12*\n" +
+	"\x03min\x18\x05 \x01(\v2\x18.shufflefair.v1.PortRateR\x03min\x12*\n" +
+	"\x03cap\x18\x06 \x01(\v2\x18.shufflefair.v1.PortRateR\x03capB\t\n" +
 	"\a_weightB\r\n" +
 	"\v_max_activeB\r\n" +
 	"\v_max_queued\"C\n" +
@@ -3473,137 +3580,143 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(UplinkState)(0),               // 0: shufflefair.v1.UplinkState
 	(*Settings)(nil),               // 1: shufflefair.v1.Settings
-	(*Limits)(nil),                 // 2: shufflefair.v1.Limits
-	(*Counts)(nil),                 // 3: shufflefair.v1.Counts
-	(*Tenant)(nil),                 // 4: shufflefair.v1.Tenant
-	(*Host)(nil),                   // 5: shufflefair.v1.Host
-	(*Rack)(nil),                   // 6: shufflefair.v1.Rack
-	(*HostList)(nil),               // 7: shufflefair.v1.HostList
-	(*Member)(nil),                 // 8: shufflefair.v1.Member
-	(*GetStatusRequest)(nil),       // 9: shufflefair.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 10: shufflefair.v1.GetStatusResponse
-	(*FinishUpgradeRequest)(nil),   // 11: shufflefair.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),  // 12: shufflefair.v1.FinishUpgradeResponse
-	(*Effort)(nil),                 // 13: shufflefair.v1.Effort
-	(*GetMemberRequest)(nil),       // 14: shufflefair.v1.GetMemberRequest
-	(*GetMemberResponse)(nil),      // 15: shufflefair.v1.GetMemberResponse
-	(*UpdateSettingsRequest)(nil),  // 16: shufflefair.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 17: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 18: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 19: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 20: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 21: shufflefair.v1.RemoveTenantResponse
-	(*PutJobsRequest)(nil),         // 22: shufflefair.v1.PutJobsRequest
-	(*JobRuns)(nil),                // 23: shufflefair.v1.JobRuns
-	(*PutJobsResponse)(nil),        // 24: shufflefair.v1.PutJobsResponse
-	(*CreateTokenRequest)(nil),     // 25: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 26: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 27: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 28: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 29: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 30: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 31: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 32: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 33: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 34: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 35: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 36: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 37: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 38: shufflefair.v1.PutHostResponse
-	(*PutRackRequest)(nil),         // 39: shufflefair.v1.PutRackRequest
-	(*PutRackResponse)(nil),        // 40: shufflefair.v1.PutRackResponse
-	(*RemoveHostRequest)(nil),      // 41: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 42: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 43: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 44: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 45: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 46: shufflefair.v1.ObservedPort
-	nil,                            // 47: shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
+	(*PortRate)(nil),               // 2: shufflefair.v1.PortRate
+	(*Limits)(nil),                 // 3: shufflefair.v1.Limits
+	(*Counts)(nil),                 // 4: shufflefair.v1.Counts
+	(*Tenant)(nil),                 // 5: shufflefair.v1.Tenant
+	(*Host)(nil),                   // 6: shufflefair.v1.Host
+	(*Rack)(nil),                   // 7: shufflefair.v1.Rack
+	(*HostList)(nil),               // 8: shufflefair.v1.HostList
+	(*Member)(nil),                 // 9: shufflefair.v1.Member
+	(*GetStatusRequest)(nil),       // 10: shufflefair.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 11: shufflefair.v1.GetStatusResponse
+	(*FinishUpgradeRequest)(nil),   // 12: shufflefair.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),  // 13: shufflefair.v1.FinishUpgradeResponse
+	(*Effort)(nil),                 // 14: shufflefair.v1.Effort
+	(*GetMemberRequest)(nil),       // 15: shufflefair.v1.GetMemberRequest
+	(*GetMemberResponse)(nil),      // 16: shufflefair.v1.GetMemberResponse
+	(*UpdateSettingsRequest)(nil),  // 17: shufflefair.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 18: shufflefair.v1.UpdateSettingsResponse
+	(*PutTenantRequest)(nil),       // 19: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 20: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 21: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 22: shufflefair.v1.RemoveTenantResponse
+	(*PutJobsRequest)(nil),         // 23: shufflefair.v1.PutJobsRequest
+	(*JobRuns)(nil),                // 24: shufflefair.v1.JobRuns
+	(*PutJobsResponse)(nil),        // 25: shufflefair.v1.PutJobsResponse
+	(*CreateTokenRequest)(nil),     // 26: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 27: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 28: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 29: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 30: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 31: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 32: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 33: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 34: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 35: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 36: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 37: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 38: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 39: shufflefair.v1.PutHostResponse
+	(*PutRackRequest)(nil),         // 40: shufflefair.v1.PutRackRequest
+	(*PutRackResponse)(nil),        // 41: shufflefair.v1.PutRackResponse
+	(*RemoveHostRequest)(nil),      // 42: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 43: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 44: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 45: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 46: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 47: shufflefair.v1.ObservedPort
+	nil,                            // 48: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	48, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	48, // 1: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	48, // 2: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	48, // 3: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	48, // 4: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	48, // 5: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
-	3,  // 6: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
-	0,  // 7: shufflefair.v1.Rack.up:type_name -> shufflefair.v1.UplinkState
-	0,  // 8: shufflefair.v1.Rack.down:type_name -> shufflefair.v1.UplinkState
-	5,  // 9: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
-	8,  // 10: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
-	1,  // 11: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
-	2,  // 12: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
-	3,  // 13: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
-	4,  // 14: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
-	5,  // 15: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	13, // 16: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	47, // 17: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	6,  // 18: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
-	48, // 19: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	48, // 20: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
-	48, // 21: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
-	8,  // 22: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	1,  // 23: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	2,  // 24: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	1,  // 25: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	2,  // 26: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	4,  // 27: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	23, // 28: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
-	48, // 29: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	30, // 30: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	29, // 31: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	29, // 32: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	29, // 33: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	5,  // 34: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	5,  // 35: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	6,  // 36: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	48, // 37: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	45, // 38: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	46, // 39: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	46, // 40: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	9,  // 41: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	14, // 42: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	16, // 43: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	11, // 44: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	18, // 45: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	20, // 46: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	22, // 47: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
-	25, // 48: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	27, // 49: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	31, // 50: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	33, // 51: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	35, // 52: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	37, // 53: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	41, // 54: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	39, // 55: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	43, // 56: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	10, // 57: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	15, // 58: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	17, // 59: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	12, // 60: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	19, // 61: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	21, // 62: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	24, // 63: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
-	26, // 64: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	28, // 65: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	32, // 66: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	34, // 67: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	36, // 68: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	38, // 69: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	42, // 70: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	40, // 71: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	44, // 72: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	57, // [57:73] is the sub-list for method output_type
-	41, // [41:57] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	49, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	49, // 1: shufflefair.v1.Settings.share_lag:type_name -> google.protobuf.Duration
+	49, // 2: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	49, // 3: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	49, // 4: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	49, // 5: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	49, // 6: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	4,  // 7: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
+	2,  // 8: shufflefair.v1.Tenant.min:type_name -> shufflefair.v1.PortRate
+	2,  // 9: shufflefair.v1.Tenant.cap:type_name -> shufflefair.v1.PortRate
+	0,  // 10: shufflefair.v1.Rack.up:type_name -> shufflefair.v1.UplinkState
+	0,  // 11: shufflefair.v1.Rack.down:type_name -> shufflefair.v1.UplinkState
+	6,  // 12: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
+	9,  // 13: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
+	1,  // 14: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
+	3,  // 15: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
+	4,  // 16: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
+	5,  // 17: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
+	6,  // 18: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
+	14, // 19: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	48, // 20: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	7,  // 21: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
+	49, // 22: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	49, // 23: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
+	49, // 24: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
+	9,  // 25: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	1,  // 26: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	3,  // 27: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	1,  // 28: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	3,  // 29: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	2,  // 30: shufflefair.v1.PutTenantRequest.min:type_name -> shufflefair.v1.PortRate
+	2,  // 31: shufflefair.v1.PutTenantRequest.cap:type_name -> shufflefair.v1.PortRate
+	5,  // 32: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	24, // 33: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	49, // 34: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	31, // 35: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	30, // 36: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	30, // 37: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	30, // 38: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	6,  // 39: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	6,  // 40: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	7,  // 41: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	49, // 42: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	46, // 43: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	47, // 44: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	47, // 45: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	10, // 46: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	15, // 47: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	17, // 48: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	12, // 49: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	19, // 50: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	21, // 51: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	23, // 52: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	26, // 53: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	28, // 54: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	32, // 55: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	34, // 56: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	36, // 57: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	38, // 58: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	42, // 59: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	40, // 60: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	44, // 61: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	11, // 62: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	16, // 63: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	18, // 64: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	13, // 65: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	20, // 66: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	22, // 67: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	25, // 68: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	27, // 69: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	29, // 70: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	33, // 71: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	35, // 72: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	37, // 73: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	39, // 74: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	43, // 75: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	41, // 76: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	45, // 77: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	62, // [62:78] is the sub-list for method output_type
+	46, // [46:62] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }
@@ -3612,16 +3725,16 @@ func file_shufflefair_v1_admin_proto_init() {
 		return
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

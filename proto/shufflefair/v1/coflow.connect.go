@@ -38,6 +38,9 @@ const (
 	CoflowServiceSealProcedure = "/shufflefair.v1.CoflowService/Seal"
 	// CoflowServiceCancelProcedure is the fully-qualified name of the CoflowService's Cancel RPC.
 	CoflowServiceCancelProcedure = "/shufflefair.v1.CoflowService/Cancel"
+	// CoflowServiceSetUrgencyProcedure is the fully-qualified name of the CoflowService's SetUrgency
+	// RPC.
+	CoflowServiceSetUrgencyProcedure = "/shufflefair.v1.CoflowService/SetUrgency"
 	// CoflowServiceGetProcedure is the fully-qualified name of the CoflowService's Get RPC.
 	CoflowServiceGetProcedure = "/shufflefair.v1.CoflowService/Get"
 	// CoflowServiceListProcedure is the fully-qualified name of the CoflowService's List RPC.
@@ -66,6 +69,8 @@ type CoflowServiceClient interface {
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	// Cancel ends a coflow. If it has ended already, the answer tells how.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
+	// SetUrgency changes a coflow's, unless it has ended.
+	SetUrgency(context.Context, *SetUrgencyRequest) (*SetUrgencyResponse, error)
 	// Get is linearizable.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// List gives the newest coflows first.
@@ -110,6 +115,12 @@ func NewCoflowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CoflowServiceCancelProcedure,
 			connect.WithSchema(coflowServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		setUrgency: connect.NewClient[SetUrgencyRequest, SetUrgencyResponse](
+			httpClient,
+			baseURL+CoflowServiceSetUrgencyProcedure,
+			connect.WithSchema(coflowServiceMethods.ByName("SetUrgency")),
 			connect.WithClientOptions(opts...),
 		),
 		get: connect.NewClient[GetRequest, GetResponse](
@@ -162,6 +173,7 @@ type coflowServiceClient struct {
 	register          *connect.Client[RegisterRequest, RegisterResponse]
 	seal              *connect.Client[SealRequest, SealResponse]
 	cancel            *connect.Client[CancelRequest, CancelResponse]
+	setUrgency        *connect.Client[SetUrgencyRequest, SetUrgencyResponse]
 	get               *connect.Client[GetRequest, GetResponse]
 	list              *connect.Client[ListRequest, ListResponse]
 	wait              *connect.Client[WaitRequest, WaitResponse]
@@ -192,6 +204,15 @@ func (c *coflowServiceClient) Seal(ctx context.Context, req *SealRequest) (*Seal
 // Cancel calls shufflefair.v1.CoflowService.Cancel.
 func (c *coflowServiceClient) Cancel(ctx context.Context, req *CancelRequest) (*CancelResponse, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetUrgency calls shufflefair.v1.CoflowService.SetUrgency.
+func (c *coflowServiceClient) SetUrgency(ctx context.Context, req *SetUrgencyRequest) (*SetUrgencyResponse, error) {
+	response, err := c.setUrgency.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -270,6 +291,8 @@ type CoflowServiceHandler interface {
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	// Cancel ends a coflow. If it has ended already, the answer tells how.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
+	// SetUrgency changes a coflow's, unless it has ended.
+	SetUrgency(context.Context, *SetUrgencyRequest) (*SetUrgencyResponse, error)
 	// Get is linearizable.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// List gives the newest coflows first.
@@ -310,6 +333,12 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 		CoflowServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(coflowServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coflowServiceSetUrgencyHandler := connect.NewUnaryHandlerSimple(
+		CoflowServiceSetUrgencyProcedure,
+		svc.SetUrgency,
+		connect.WithSchema(coflowServiceMethods.ByName("SetUrgency")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coflowServiceGetHandler := connect.NewUnaryHandlerSimple(
@@ -362,6 +391,8 @@ func NewCoflowServiceHandler(svc CoflowServiceHandler, opts ...connect.HandlerOp
 			coflowServiceSealHandler.ServeHTTP(w, r)
 		case CoflowServiceCancelProcedure:
 			coflowServiceCancelHandler.ServeHTTP(w, r)
+		case CoflowServiceSetUrgencyProcedure:
+			coflowServiceSetUrgencyHandler.ServeHTTP(w, r)
 		case CoflowServiceGetProcedure:
 			coflowServiceGetHandler.ServeHTTP(w, r)
 		case CoflowServiceListProcedure:
@@ -395,6 +426,10 @@ func (UnimplementedCoflowServiceHandler) Seal(context.Context, *SealRequest) (*S
 
 func (UnimplementedCoflowServiceHandler) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.Cancel is not implemented"))
+}
+
+func (UnimplementedCoflowServiceHandler) SetUrgency(context.Context, *SetUrgencyRequest) (*SetUrgencyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.CoflowService.SetUrgency is not implemented"))
 }
 
 func (UnimplementedCoflowServiceHandler) Get(context.Context, *GetRequest) (*GetResponse, error) {

@@ -123,6 +123,8 @@ type Coflow struct {
 	// Only beside a withheld count: what the log has of it, which may lack any amount.
 	SavedBytes int64  `protobuf:"varint,32,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	Job        string `protobuf:"bytes,30,opt,name=job,proto3" json:"job,omitempty"`
+	// urgent or background, and empty for normal.
+	Urgency string `protobuf:"bytes,75,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// What its job's earlier runs led the scheduler to expect, or 0.
 	ExpectedBytes int64 `protobuf:"varint,31,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// No job has registered it: it is one burst of connections that nobody claims. It ends as unverified, and never as complete.
@@ -308,6 +310,13 @@ func (x *Coflow) GetJob() string {
 	return ""
 }
 
+func (x *Coflow) GetUrgency() string {
+	if x != nil {
+		return x.Urgency
+	}
+	return ""
+}
+
 func (x *Coflow) GetExpectedBytes() int64 {
 	if x != nil {
 		return x.ExpectedBytes
@@ -411,6 +420,8 @@ type RegisterRequest struct {
 	// The name of what recurs, such as "daily-etl/stage-3", within the tenant. Optional. A job whose last runs were all large
 	// has its coflows demoted sooner, which lets others finish first. It promises nothing about this run.
 	Job string `protobuf:"bytes,20,opt,name=job,proto3" json:"job,omitempty"`
+	// urgent, normal or background; normal if empty. It orders only the tenant's own large coflows. The first to register a name decides.
+	Urgency string `protobuf:"bytes,75,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// It has no effect.
 	//
 	// Deprecated: Marked as deprecated in shufflefair/v1/coflow.proto.
@@ -536,6 +547,13 @@ func (x *RegisterRequest) GetKeyProof() []byte {
 func (x *RegisterRequest) GetJob() string {
 	if x != nil {
 		return x.Job
+	}
+	return ""
+}
+
+func (x *RegisterRequest) GetUrgency() string {
+	if x != nil {
+		return x.Urgency
 	}
 	return ""
 }
@@ -1152,6 +1170,103 @@ func (x *CancelResponse) GetCoflow() *Coflow {
 	return nil
 }
 
+type SetUrgencyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in RegisterRequest.
+	Urgency       string `protobuf:"bytes,2,opt,name=urgency,proto3" json:"urgency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetUrgencyRequest) Reset() {
+	*x = SetUrgencyRequest{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUrgencyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUrgencyRequest) ProtoMessage() {}
+
+func (x *SetUrgencyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUrgencyRequest.ProtoReflect.Descriptor instead.
+func (*SetUrgencyRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetUrgencyRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SetUrgencyRequest) GetUrgency() string {
+	if x != nil {
+		return x.Urgency
+	}
+	return ""
+}
+
+type SetUrgencyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coflow        *Coflow                `protobuf:"bytes,1,opt,name=coflow,proto3" json:"coflow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetUrgencyResponse) Reset() {
+	*x = SetUrgencyResponse{}
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUrgencyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUrgencyResponse) ProtoMessage() {}
+
+func (x *SetUrgencyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUrgencyResponse.ProtoReflect.Descriptor instead.
+func (*SetUrgencyResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetUrgencyResponse) GetCoflow() *Coflow {
+	if x != nil {
+		return x.Coflow
+	}
+	return nil
+}
+
 // Give either the id or the name.
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1284,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1296,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1309,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1235,7 +1350,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1362,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1375,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetResponse) GetCoflow() *Coflow {
@@ -1290,7 +1405,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1417,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1430,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetStates() []State {
@@ -1365,7 +1480,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1492,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1505,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListResponse) GetCoflows() []*Coflow {
@@ -1426,7 +1541,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1553,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1566,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitRequest) GetId() uint64 {
@@ -1499,7 +1614,7 @@ type WaitResponse struct {
 
 func (x *WaitResponse) Reset() {
 	*x = WaitResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1626,7 @@ func (x *WaitResponse) String() string {
 func (*WaitResponse) ProtoMessage() {}
 
 func (x *WaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1639,7 @@ func (x *WaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
 func (*WaitResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitResponse) GetCoflow() *Coflow {
@@ -1544,7 +1659,7 @@ type GetStandingTicketRequest struct {
 
 func (x *GetStandingTicketRequest) Reset() {
 	*x = GetStandingTicketRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1671,7 @@ func (x *GetStandingTicketRequest) String() string {
 func (*GetStandingTicketRequest) ProtoMessage() {}
 
 func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1684,7 @@ func (x *GetStandingTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStandingTicketRequest) GetTenant() string {
@@ -1588,7 +1703,7 @@ type GetStandingTicketResponse struct {
 
 func (x *GetStandingTicketResponse) Reset() {
 	*x = GetStandingTicketResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1715,7 @@ func (x *GetStandingTicketResponse) String() string {
 func (*GetStandingTicketResponse) ProtoMessage() {}
 
 func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1728,7 @@ func (x *GetStandingTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingTicketResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStandingTicketResponse) GetTicket() string {
@@ -1648,7 +1763,7 @@ type LeaseQuotaRequest struct {
 
 func (x *LeaseQuotaRequest) Reset() {
 	*x = LeaseQuotaRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1775,7 @@ func (x *LeaseQuotaRequest) String() string {
 func (*LeaseQuotaRequest) ProtoMessage() {}
 
 func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1788,7 @@ func (x *LeaseQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaRequest.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseQuotaRequest) GetPass() string {
@@ -1751,7 +1866,7 @@ type LeaseQuotaResponse struct {
 
 func (x *LeaseQuotaResponse) Reset() {
 	*x = LeaseQuotaResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1878,7 @@ func (x *LeaseQuotaResponse) String() string {
 func (*LeaseQuotaResponse) ProtoMessage() {}
 
 func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1891,7 @@ func (x *LeaseQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseQuotaResponse.ProtoReflect.Descriptor instead.
 func (*LeaseQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseQuotaResponse) GetQuota() *Quota {
@@ -1814,7 +1929,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1941,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1954,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quota) GetFirstId() uint64 {
@@ -1919,7 +2034,7 @@ type QuotaNews struct {
 
 func (x *QuotaNews) Reset() {
 	*x = QuotaNews{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2046,7 @@ func (x *QuotaNews) String() string {
 func (*QuotaNews) ProtoMessage() {}
 
 func (x *QuotaNews) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2059,7 @@ func (x *QuotaNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaNews.ProtoReflect.Descriptor instead.
 func (*QuotaNews) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QuotaNews) GetRecalled() bool {
@@ -1984,7 +2099,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2111,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2124,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -2051,7 +2166,7 @@ type WatchLeaderRequest struct {
 
 func (x *WatchLeaderRequest) Reset() {
 	*x = WatchLeaderRequest{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2178,7 @@ func (x *WatchLeaderRequest) String() string {
 func (*WatchLeaderRequest) ProtoMessage() {}
 
 func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2191,7 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchLeaderRequest) GetKnown() *Leadership {
@@ -2097,7 +2212,7 @@ type WatchLeaderResponse struct {
 
 func (x *WatchLeaderResponse) Reset() {
 	*x = WatchLeaderResponse{}
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2224,7 @@ func (x *WatchLeaderResponse) String() string {
 func (*WatchLeaderResponse) ProtoMessage() {}
 
 func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_coflow_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_coflow_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2237,7 @@ func (x *WatchLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeaderResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_coflow_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchLeaderResponse) GetLeadership() *Leadership {
@@ -2143,7 +2258,7 @@ var File_shufflefair_v1_coflow_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\n" +
-	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x06\n" +
+	"\x1bshufflefair/v1/coflow.proto\x12\x0eshufflefair.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x06\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2168,13 +2283,14 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x10service_in_doubt\x18\x13 \x01(\tR\x0eserviceInDoubt\x12\x1f\n" +
 	"\vsaved_bytes\x18  \x01(\x03R\n" +
 	"savedBytes\x12\x10\n" +
-	"\x03job\x18\x1e \x01(\tR\x03job\x12%\n" +
+	"\x03job\x18\x1e \x01(\tR\x03job\x12\x18\n" +
+	"\aurgency\x18K \x01(\tR\aurgency\x12%\n" +
 	"\x0eexpected_bytes\x18\x1f \x01(\x03R\rexpectedBytes\x12\x1a\n" +
 	"\binferred\x18( \x01(\bR\binferred\"]\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\xf0\x03\n" +
+	"retryAfter\"\x8a\x04\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12<\n" +
@@ -2191,7 +2307,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06caller\x18\n" +
 	" \x01(\x04R\x06caller\x12\x1b\n" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
-	"\x03job\x18\x14 \x01(\tR\x03job\x12:\n" +
+	"\x03job\x18\x14 \x01(\tR\x03job\x12\x18\n" +
+	"\aurgency\x18K \x01(\tR\aurgency\x12:\n" +
 	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xc1\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
@@ -2237,6 +2354,11 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
+	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"=\n" +
+	"\x11SetUrgencyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aurgency\x18\x02 \x01(\tR\aurgency\"D\n" +
+	"\x12SetUrgencyResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\"\x84\x01\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
@@ -2316,11 +2438,13 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0eSTATE_COMPLETE\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x05\x12\x14\n" +
-	"\x10STATE_UNVERIFIED\x10\x062\x96\x06\n" +
+	"\x10STATE_UNVERIFIED\x10\x062\xeb\x06\n" +
 	"\rCoflowService\x12M\n" +
 	"\bRegister\x12\x1f.shufflefair.v1.RegisterRequest\x1a .shufflefair.v1.RegisterResponse\x12A\n" +
 	"\x04Seal\x12\x1b.shufflefair.v1.SealRequest\x1a\x1c.shufflefair.v1.SealResponse\x12G\n" +
-	"\x06Cancel\x12\x1d.shufflefair.v1.CancelRequest\x1a\x1e.shufflefair.v1.CancelResponse\x12>\n" +
+	"\x06Cancel\x12\x1d.shufflefair.v1.CancelRequest\x1a\x1e.shufflefair.v1.CancelResponse\x12S\n" +
+	"\n" +
+	"SetUrgency\x12!.shufflefair.v1.SetUrgencyRequest\x1a\".shufflefair.v1.SetUrgencyResponse\x12>\n" +
 	"\x03Get\x12\x1a.shufflefair.v1.GetRequest\x1a\x1b.shufflefair.v1.GetResponse\x12A\n" +
 	"\x04List\x12\x1b.shufflefair.v1.ListRequest\x1a\x1c.shufflefair.v1.ListResponse\x12A\n" +
 	"\x04Wait\x12\x1b.shufflefair.v1.WaitRequest\x1a\x1c.shufflefair.v1.WaitResponse\x12h\n" +
@@ -2343,7 +2467,7 @@ func file_shufflefair_v1_coflow_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_coflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_shufflefair_v1_coflow_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(State)(0),                        // 0: shufflefair.v1.State
 	(*Coflow)(nil),                    // 1: shufflefair.v1.Coflow
@@ -2359,80 +2483,85 @@ var file_shufflefair_v1_coflow_proto_goTypes = []any{
 	(*SealResponse)(nil),              // 11: shufflefair.v1.SealResponse
 	(*CancelRequest)(nil),             // 12: shufflefair.v1.CancelRequest
 	(*CancelResponse)(nil),            // 13: shufflefair.v1.CancelResponse
-	(*GetRequest)(nil),                // 14: shufflefair.v1.GetRequest
-	(*GetResponse)(nil),               // 15: shufflefair.v1.GetResponse
-	(*ListRequest)(nil),               // 16: shufflefair.v1.ListRequest
-	(*ListResponse)(nil),              // 17: shufflefair.v1.ListResponse
-	(*WaitRequest)(nil),               // 18: shufflefair.v1.WaitRequest
-	(*WaitResponse)(nil),              // 19: shufflefair.v1.WaitResponse
-	(*GetStandingTicketRequest)(nil),  // 20: shufflefair.v1.GetStandingTicketRequest
-	(*GetStandingTicketResponse)(nil), // 21: shufflefair.v1.GetStandingTicketResponse
-	(*LeaseQuotaRequest)(nil),         // 22: shufflefair.v1.LeaseQuotaRequest
-	(*LeaseQuotaResponse)(nil),        // 23: shufflefair.v1.LeaseQuotaResponse
-	(*Quota)(nil),                     // 24: shufflefair.v1.Quota
-	(*QuotaNews)(nil),                 // 25: shufflefair.v1.QuotaNews
-	(*Leadership)(nil),                // 26: shufflefair.v1.Leadership
-	(*WatchLeaderRequest)(nil),        // 27: shufflefair.v1.WatchLeaderRequest
-	(*WatchLeaderResponse)(nil),       // 28: shufflefair.v1.WatchLeaderResponse
-	nil,                               // 29: shufflefair.v1.SealRequest.AttemptsEntry
-	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
+	(*SetUrgencyRequest)(nil),         // 14: shufflefair.v1.SetUrgencyRequest
+	(*SetUrgencyResponse)(nil),        // 15: shufflefair.v1.SetUrgencyResponse
+	(*GetRequest)(nil),                // 16: shufflefair.v1.GetRequest
+	(*GetResponse)(nil),               // 17: shufflefair.v1.GetResponse
+	(*ListRequest)(nil),               // 18: shufflefair.v1.ListRequest
+	(*ListResponse)(nil),              // 19: shufflefair.v1.ListResponse
+	(*WaitRequest)(nil),               // 20: shufflefair.v1.WaitRequest
+	(*WaitResponse)(nil),              // 21: shufflefair.v1.WaitResponse
+	(*GetStandingTicketRequest)(nil),  // 22: shufflefair.v1.GetStandingTicketRequest
+	(*GetStandingTicketResponse)(nil), // 23: shufflefair.v1.GetStandingTicketResponse
+	(*LeaseQuotaRequest)(nil),         // 24: shufflefair.v1.LeaseQuotaRequest
+	(*LeaseQuotaResponse)(nil),        // 25: shufflefair.v1.LeaseQuotaResponse
+	(*Quota)(nil),                     // 26: shufflefair.v1.Quota
+	(*QuotaNews)(nil),                 // 27: shufflefair.v1.QuotaNews
+	(*Leadership)(nil),                // 28: shufflefair.v1.Leadership
+	(*WatchLeaderRequest)(nil),        // 29: shufflefair.v1.WatchLeaderRequest
+	(*WatchLeaderResponse)(nil),       // 30: shufflefair.v1.WatchLeaderResponse
+	nil,                               // 31: shufflefair.v1.SealRequest.AttemptsEntry
+	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 33: google.protobuf.Duration
 }
 var file_shufflefair_v1_coflow_proto_depIdxs = []int32{
 	0,  // 0: shufflefair.v1.Coflow.state:type_name -> shufflefair.v1.State
-	30, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
-	30, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
-	30, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
-	31, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	31, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
+	32, // 1: shufflefair.v1.Coflow.registered_at:type_name -> google.protobuf.Timestamp
+	32, // 2: shufflefair.v1.Coflow.admitted_at:type_name -> google.protobuf.Timestamp
+	32, // 3: shufflefair.v1.Coflow.ended_at:type_name -> google.protobuf.Timestamp
+	33, // 4: shufflefair.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
+	33, // 5: shufflefair.v1.RegisterRequest.idle_timeout:type_name -> google.protobuf.Duration
 	3,  // 6: shufflefair.v1.HandOverRequest.registration:type_name -> shufflefair.v1.RegisterRequest
 	10, // 7: shufflefair.v1.HandOverRequest.seal:type_name -> shufflefair.v1.SealRequest
 	5,  // 8: shufflefair.v1.HandOverRequest.spent:type_name -> shufflefair.v1.SpentQuotas
 	12, // 9: shufflefair.v1.HandOverRequest.cancel:type_name -> shufflefair.v1.CancelRequest
 	1,  // 10: shufflefair.v1.RegisterResponse.coflow:type_name -> shufflefair.v1.Coflow
-	25, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
+	27, // 11: shufflefair.v1.RegisterResponse.news:type_name -> shufflefair.v1.QuotaNews
 	9,  // 12: shufflefair.v1.SealRequest.ranges:type_name -> shufflefair.v1.FlowRange
-	29, // 13: shufflefair.v1.SealRequest.attempts:type_name -> shufflefair.v1.SealRequest.AttemptsEntry
-	31, // 14: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
+	31, // 13: shufflefair.v1.SealRequest.attempts:type_name -> shufflefair.v1.SealRequest.AttemptsEntry
+	33, // 14: shufflefair.v1.SealRequest.wait:type_name -> google.protobuf.Duration
 	1,  // 15: shufflefair.v1.SealResponse.coflow:type_name -> shufflefair.v1.Coflow
 	1,  // 16: shufflefair.v1.CancelResponse.coflow:type_name -> shufflefair.v1.Coflow
-	1,  // 17: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
-	0,  // 18: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
-	1,  // 19: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
-	31, // 20: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 21: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
-	31, // 22: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
-	31, // 23: shufflefair.v1.LeaseQuotaRequest.idle:type_name -> google.protobuf.Duration
-	24, // 24: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
-	25, // 25: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
-	31, // 26: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
-	26, // 27: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
-	26, // 28: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
-	3,  // 29: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
-	10, // 30: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
-	12, // 31: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
-	14, // 32: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
-	16, // 33: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
-	18, // 34: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
-	20, // 35: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
-	22, // 36: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
-	4,  // 37: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
-	27, // 38: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
-	8,  // 39: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
-	11, // 40: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
-	13, // 41: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
-	15, // 42: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
-	17, // 43: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
-	19, // 44: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
-	21, // 45: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
-	23, // 46: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
-	6,  // 47: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
-	28, // 48: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
-	39, // [39:49] is the sub-list for method output_type
-	29, // [29:39] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	1,  // 17: shufflefair.v1.SetUrgencyResponse.coflow:type_name -> shufflefair.v1.Coflow
+	1,  // 18: shufflefair.v1.GetResponse.coflow:type_name -> shufflefair.v1.Coflow
+	0,  // 19: shufflefair.v1.ListRequest.states:type_name -> shufflefair.v1.State
+	1,  // 20: shufflefair.v1.ListResponse.coflows:type_name -> shufflefair.v1.Coflow
+	33, // 21: shufflefair.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 22: shufflefair.v1.WaitResponse.coflow:type_name -> shufflefair.v1.Coflow
+	33, // 23: shufflefair.v1.LeaseQuotaRequest.wait:type_name -> google.protobuf.Duration
+	33, // 24: shufflefair.v1.LeaseQuotaRequest.idle:type_name -> google.protobuf.Duration
+	26, // 25: shufflefair.v1.LeaseQuotaResponse.quota:type_name -> shufflefair.v1.Quota
+	27, // 26: shufflefair.v1.LeaseQuotaResponse.news:type_name -> shufflefair.v1.QuotaNews
+	33, // 27: shufflefair.v1.Quota.lifetime:type_name -> google.protobuf.Duration
+	28, // 28: shufflefair.v1.WatchLeaderRequest.known:type_name -> shufflefair.v1.Leadership
+	28, // 29: shufflefair.v1.WatchLeaderResponse.leadership:type_name -> shufflefair.v1.Leadership
+	3,  // 30: shufflefair.v1.CoflowService.Register:input_type -> shufflefair.v1.RegisterRequest
+	10, // 31: shufflefair.v1.CoflowService.Seal:input_type -> shufflefair.v1.SealRequest
+	12, // 32: shufflefair.v1.CoflowService.Cancel:input_type -> shufflefair.v1.CancelRequest
+	14, // 33: shufflefair.v1.CoflowService.SetUrgency:input_type -> shufflefair.v1.SetUrgencyRequest
+	16, // 34: shufflefair.v1.CoflowService.Get:input_type -> shufflefair.v1.GetRequest
+	18, // 35: shufflefair.v1.CoflowService.List:input_type -> shufflefair.v1.ListRequest
+	20, // 36: shufflefair.v1.CoflowService.Wait:input_type -> shufflefair.v1.WaitRequest
+	22, // 37: shufflefair.v1.CoflowService.GetStandingTicket:input_type -> shufflefair.v1.GetStandingTicketRequest
+	24, // 38: shufflefair.v1.CoflowService.LeaseQuota:input_type -> shufflefair.v1.LeaseQuotaRequest
+	4,  // 39: shufflefair.v1.CoflowService.HandOver:input_type -> shufflefair.v1.HandOverRequest
+	29, // 40: shufflefair.v1.CoflowService.WatchLeader:input_type -> shufflefair.v1.WatchLeaderRequest
+	8,  // 41: shufflefair.v1.CoflowService.Register:output_type -> shufflefair.v1.RegisterResponse
+	11, // 42: shufflefair.v1.CoflowService.Seal:output_type -> shufflefair.v1.SealResponse
+	13, // 43: shufflefair.v1.CoflowService.Cancel:output_type -> shufflefair.v1.CancelResponse
+	15, // 44: shufflefair.v1.CoflowService.SetUrgency:output_type -> shufflefair.v1.SetUrgencyResponse
+	17, // 45: shufflefair.v1.CoflowService.Get:output_type -> shufflefair.v1.GetResponse
+	19, // 46: shufflefair.v1.CoflowService.List:output_type -> shufflefair.v1.ListResponse
+	21, // 47: shufflefair.v1.CoflowService.Wait:output_type -> shufflefair.v1.WaitResponse
+	23, // 48: shufflefair.v1.CoflowService.GetStandingTicket:output_type -> shufflefair.v1.GetStandingTicketResponse
+	25, // 49: shufflefair.v1.CoflowService.LeaseQuota:output_type -> shufflefair.v1.LeaseQuotaResponse
+	6,  // 50: shufflefair.v1.CoflowService.HandOver:output_type -> shufflefair.v1.HandOverResponse
+	30, // 51: shufflefair.v1.CoflowService.WatchLeader:output_type -> shufflefair.v1.WatchLeaderResponse
+	41, // [41:52] is the sub-list for method output_type
+	30, // [30:41] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_coflow_proto_init() }
@@ -2446,7 +2575,7 @@ func file_shufflefair_v1_coflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_coflow_proto_rawDesc), len(file_shufflefair_v1_coflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,7 +67,7 @@ __noinline int spend(__u32 number, __u64 stage, __u32 limit, __u32 from, __u32 t
 	struct budget *b = &agent->budgets[stage];
 	struct terms *terms = stage == CREDIT ? &l->terms[INGRESS] : &l->terms[EGRESS];
 	__s64 now = bpf_ktime_get_ns();
-	if (now >= agent->lends_until || !has_turn(b, terms, number, now))
+	if (now >= agent->lends_until || terms->urgent & HAS_CAP || !has_turn(b, terms, number, now))
 		return 0;
 
 	__u64 urgent = terms->urgent & URGENT_RANK;

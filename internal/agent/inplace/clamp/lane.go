@@ -116,6 +116,9 @@ func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 	if t.Urgent {
 		terms.Urgent = uint32(bpfUrgencyURGENT_RANK)
 	}
+	if t.Capped {
+		terms.Urgent |= uint32(bpfUrgencyHAS_CAP)
+	}
 	if t.Minimum {
 		terms.Urgent |= uint32(bpfUrgencyGETS_MINIMUM)
 	}

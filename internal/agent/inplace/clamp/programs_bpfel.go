@@ -344,6 +344,7 @@ type bpfUrgency uint32
 const (
 	bpfUrgencyURGENT_RANK  bpfUrgency = 1
 	bpfUrgencyGETS_MINIMUM bpfUrgency = 2
+	bpfUrgencyHAS_CAP      bpfUrgency = 16
 )
 
 // Names of all BPF objects in the ELF.

@@ -33,7 +33,7 @@ enum event {
 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
-enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2 };
+enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2, HAS_CAP = 16 };
 enum label_flag { LABEL_IS_NEW = 256 };
 enum owner_flag { OWNER_ENDS = 1 };
 enum held {

@@ -177,6 +177,17 @@ func (t *Terms) LearnWeight(now coflow.Time, version wire.SetupVersion, tenant c
 	}
 }
 
+// LearnTenants takes all tenants' terms from a directory, which must be the newest that the host has had. They hold with or without a lease.
+func (t *Terms) LearnTenants(now coflow.Time, version wire.SetupVersion, tenants []coflow.TenantEntry) {
+	for _, e := range tenants {
+		t.LearnWeight(now, version, e.Tenant, e.Weight)
+	}
+	if !t.inForce.Tenants.Are(tenants) {
+		t.inForce.Tenants = policy.NewTenants(tenants)
+		t.configureGates(now)
+	}
+}
+
 // changed follows any change of the terms. At the floor it first adopts a learned setup that is newer.
 func (t *Terms) changed(now coflow.Time) {
 	if s := t.learned; t.inForce.Floor && s.Version.After(t.version) {

@@ -29,6 +29,7 @@ func (t *Terms) configureGates(now coflow.Time) {
 	if t.observing {
 		t.atGates.Capacity = max(4*t.inForce.Capacity, observingRate)
 		t.atGates.Floor = false
+		t.atGates.Tenants = nil
 		t.atGates.MaxFrame = min(cmp.Or(t.inForce.MaxFrame, MaxPeerWindow), t.PeerWindow()/4)
 	}
 	for _, g := range t.gates {

@@ -44,6 +44,7 @@ type Command struct {
 	//	*Command_PutJobs
 	//	*Command_Use
 	//	*Command_Absent
+	//	*Command_SetUrgency
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +238,15 @@ func (x *Command) GetAbsent() *Absent {
 	return nil
 }
 
+func (x *Command) GetSetUrgency() *SetUrgency {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetUrgency); ok {
+			return x.SetUrgency
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -305,6 +315,10 @@ type Command_Absent struct {
 	Absent *Absent `protobuf:"bytes,70,opt,name=absent,oneof"`
 }
 
+type Command_SetUrgency struct {
+	SetUrgency *SetUrgency `protobuf:"bytes,75,opt,name=set_urgency,json=setUrgency,oneof"`
+}
+
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Seal) isCommand_Kind() {}
@@ -336,6 +350,8 @@ func (*Command_PutJobs) isCommand_Kind() {}
 func (*Command_Use) isCommand_Kind() {}
 
 func (*Command_Absent) isCommand_Kind() {}
+
+func (*Command_SetUrgency) isCommand_Kind() {}
 
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,6 +1487,74 @@ func (x *Cancel) GetReason() string {
 	return ""
 }
 
+type SetUrgency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        uint32                 `protobuf:"varint,1,opt,name=tenant" json:"tenant,omitempty"`
+	Admin         bool                   `protobuf:"varint,2,opt,name=admin" json:"admin,omitempty"`
+	Coflow        uint64                 `protobuf:"varint,3,opt,name=coflow" json:"coflow,omitempty"`
+	Urgency       uint32                 `protobuf:"varint,4,opt,name=urgency" json:"urgency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetUrgency) Reset() {
+	*x = SetUrgency{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUrgency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUrgency) ProtoMessage() {}
+
+func (x *SetUrgency) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUrgency.ProtoReflect.Descriptor instead.
+func (*SetUrgency) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetUrgency) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *SetUrgency) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+func (x *SetUrgency) GetCoflow() uint64 {
+	if x != nil {
+		return x.Coflow
+	}
+	return 0
+}
+
+func (x *SetUrgency) GetUrgency() uint32 {
+	if x != nil {
+		return x.Urgency
+	}
+	return 0
+}
+
 type End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Endings       []*Ending              `protobuf:"bytes,1,rep,name=endings" json:"endings,omitempty"`
@@ -1480,7 +1564,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1576,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[17]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1589,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *End) GetEndings() []*Ending {
@@ -1531,7 +1615,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1627,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[18]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1640,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ending) GetCoflow() uint64 {
@@ -1612,7 +1696,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1708,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[19]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1721,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetCoflows() []*Progress {
@@ -1697,7 +1781,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1793,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[20]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1806,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Progress) GetCoflow() uint64 {
@@ -1878,7 +1962,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1974,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[21]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1987,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tally) GetHost() uint32 {
@@ -1948,7 +2032,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2044,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[22]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2057,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Retry) GetFlow() uint64 {
@@ -2026,7 +2110,7 @@ type Absent struct {
 
 func (x *Absent) Reset() {
 	*x = Absent{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2122,7 @@ func (x *Absent) String() string {
 func (*Absent) ProtoMessage() {}
 
 func (x *Absent) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[23]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2135,7 @@ func (x *Absent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absent.ProtoReflect.Descriptor instead.
 func (*Absent) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Absent) GetEpoch() uint64 {
@@ -2091,7 +2175,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2187,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[24]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2200,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Starts) GetAll() []*Start {
@@ -2137,7 +2221,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2233,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[25]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2246,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Start) GetHost() uint32 {
@@ -2195,7 +2279,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2291,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[26]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2304,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 type Expire struct {
@@ -2235,7 +2319,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2331,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[27]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2344,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Expire) GetSpareQueued() bool {
@@ -2316,7 +2400,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2412,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[28]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2425,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configure) GetRevision() uint64 {
@@ -2509,7 +2593,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2605,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[29]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2618,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fork) GetBranch() uint64 {
@@ -2567,7 +2651,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2663,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2676,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2613,7 +2697,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2709,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2722,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2666,7 +2750,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2762,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2775,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2715,13 +2799,14 @@ type Settings struct {
 	Scale         float64                `protobuf:"fixed64,3,opt,name=scale" json:"scale,omitempty"`
 	Lease         int64                  `protobuf:"varint,4,opt,name=lease" json:"lease,omitempty"`
 	Mode          uint32                 `protobuf:"varint,5,opt,name=mode" json:"mode,omitempty"`
+	ShareLag      int64                  `protobuf:"varint,6,opt,name=share_lag,json=shareLag" json:"share_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2818,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2831,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2784,6 +2869,13 @@ func (x *Settings) GetMode() uint32 {
 	return 0
 }
 
+func (x *Settings) GetShareLag() int64 {
+	if x != nil {
+		return x.ShareLag
+	}
+	return 0
+}
+
 type Limits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Active        int64                  `protobuf:"varint,1,opt,name=active" json:"active,omitempty"`
@@ -2801,7 +2893,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2905,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2918,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -2893,20 +2985,25 @@ func (x *Limits) GetRemoveHosts() int64 {
 }
 
 type Tenant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
-	Weight        float64                `protobuf:"fixed64,3,opt,name=weight" json:"weight,omitempty"`
-	MaxActive     int64                  `protobuf:"varint,4,opt,name=max_active,json=maxActive" json:"max_active,omitempty"`
-	MaxQueued     int64                  `protobuf:"varint,5,opt,name=max_queued,json=maxQueued" json:"max_queued,omitempty"`
-	Tokens        [][]byte               `protobuf:"bytes,6,rep,name=tokens" json:"tokens,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Weight    float64                `protobuf:"fixed64,3,opt,name=weight" json:"weight,omitempty"`
+	MaxActive int64                  `protobuf:"varint,4,opt,name=max_active,json=maxActive" json:"max_active,omitempty"`
+	MaxQueued int64                  `protobuf:"varint,5,opt,name=max_queued,json=maxQueued" json:"max_queued,omitempty"`
+	Tokens    [][]byte               `protobuf:"bytes,6,rep,name=tokens" json:"tokens,omitempty"`
+	// Of each pair, at most one is set.
+	MinRate       float64 `protobuf:"fixed64,7,opt,name=min_rate,json=minRate" json:"min_rate,omitempty"`
+	MinPart       float64 `protobuf:"fixed64,8,opt,name=min_part,json=minPart" json:"min_part,omitempty"`
+	CapRate       float64 `protobuf:"fixed64,9,opt,name=cap_rate,json=capRate" json:"cap_rate,omitempty"`
+	CapPart       float64 `protobuf:"fixed64,10,opt,name=cap_part,json=capPart" json:"cap_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3015,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3028,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -2976,6 +3073,34 @@ func (x *Tenant) GetTokens() [][]byte {
 	return nil
 }
 
+func (x *Tenant) GetMinRate() float64 {
+	if x != nil {
+		return x.MinRate
+	}
+	return 0
+}
+
+func (x *Tenant) GetMinPart() float64 {
+	if x != nil {
+		return x.MinPart
+	}
+	return 0
+}
+
+func (x *Tenant) GetCapRate() float64 {
+	if x != nil {
+		return x.CapRate
+	}
+	return 0
+}
+
+func (x *Tenant) GetCapPart() float64 {
+	if x != nil {
+		return x.CapPart
+	}
+	return 0
+}
+
 type Host struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
@@ -2998,7 +3123,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3135,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3148,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Host) GetId() uint32 {
@@ -3126,7 +3251,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3263,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3276,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -3173,7 +3298,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3310,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3323,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -3231,7 +3356,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3368,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3381,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3277,7 +3402,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3414,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3427,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3328,7 +3453,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3465,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3478,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3377,7 +3502,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3514,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3527,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Issuer) GetName() string {
@@ -3459,7 +3584,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3596,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3609,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3524,7 +3649,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3661,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3674,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3569,7 +3694,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3706,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3719,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3646,7 +3771,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3783,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3796,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3825,7 +3950,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3962,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3975,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -3879,7 +4004,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4016,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4029,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -3955,13 +4080,14 @@ type Coflow struct {
 	LowerBound    bool        `protobuf:"varint,30,opt,name=lower_bound,json=lowerBound" json:"lower_bound,omitempty"`
 	Job           string      `protobuf:"bytes,40,opt,name=job" json:"job,omitempty"`
 	Expected      int64       `protobuf:"varint,41,opt,name=expected" json:"expected,omitempty"`
+	Urgency       uint32      `protobuf:"varint,75,opt,name=urgency" json:"urgency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4099,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4112,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -4150,6 +4276,13 @@ func (x *Coflow) GetExpected() int64 {
 	return 0
 }
 
+func (x *Coflow) GetUrgency() uint32 {
+	if x != nil {
+		return x.Urgency
+	}
+	return 0
+}
+
 type Unfinished struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Hosts    []uint32               `protobuf:"varint,1,rep,packed,name=hosts" json:"hosts,omitempty"`
@@ -4170,7 +4303,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4315,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4328,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -4280,7 +4413,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4425,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4438,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Caller) GetId() uint64 {
@@ -4347,7 +4480,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4492,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4505,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4393,7 +4526,7 @@ var File_shufflefair_store_v1_registry_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xb5\a\n" +
+	"#shufflefair/store/v1/registry.proto\x12\x14shufflefair.store.v1\"\xfa\a\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.shufflefair.store.v1.RegisterH\x00R\bregister\x127\n" +
@@ -4414,7 +4547,9 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x04date\x18\x14 \x01(\v2\x1a.shufflefair.store.v1.DateH\x00R\x04date\x12:\n" +
 	"\bput_jobs\x18( \x01(\v2\x1d.shufflefair.store.v1.PutJobsH\x00R\aputJobs\x12-\n" +
 	"\x03use\x18< \x01(\v2\x19.shufflefair.store.v1.UseH\x00R\x03use\x126\n" +
-	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentH\x00R\x06absentB\x06\n" +
+	"\x06absent\x18F \x01(\v2\x1c.shufflefair.store.v1.AbsentH\x00R\x06absent\x12C\n" +
+	"\vset_urgency\x18K \x01(\v2 .shufflefair.store.v1.SetUrgencyH\x00R\n" +
+	"setUrgencyB\x06\n" +
 	"\x04kind\"\xb4\x03\n" +
 	"\bRegister\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x12\n" +
@@ -4505,7 +4640,13 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
 	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"=\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"l\n" +
+	"\n" +
+	"SetUrgency\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12\x14\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
+	"\x06coflow\x18\x03 \x01(\x04R\x06coflow\x12\x18\n" +
+	"\aurgency\x18\x04 \x01(\rR\aurgency\"=\n" +
 	"\x03End\x126\n" +
 	"\aendings\x18\x01 \x03(\v2\x1c.shufflefair.store.v1.EndingR\aendings\"\xa2\x01\n" +
 	"\x06Ending\x12\x16\n" +
@@ -4611,13 +4752,14 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\bcapacity\x18\x02 \x01(\x01R\bcapacity\"1\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"x\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x95\x01\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\rR\x06policy\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05scale\x18\x03 \x01(\x01R\x05scale\x12\x14\n" +
 	"\x05lease\x18\x04 \x01(\x03R\x05lease\x12\x12\n" +
-	"\x04mode\x18\x05 \x01(\rR\x04mode\"\xa3\x02\n" +
+	"\x04mode\x18\x05 \x01(\rR\x04mode\x12\x1b\n" +
+	"\tshare_lag\x18\x06 \x01(\x03R\bshareLag\"\xa3\x02\n" +
 	"\x06Limits\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\x03R\x06active\x12#\n" +
 	"\rtenant_active\x18\x02 \x01(\x03R\ftenantActive\x12#\n" +
@@ -4628,7 +4770,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"retain_for\x18\a \x01(\x03R\tretainFor\x12!\n" +
 	"\fexpire_hosts\x18\b \x01(\x03R\vexpireHosts\x12!\n" +
-	"\fremove_hosts\x18\t \x01(\x03R\vremoveHosts\"\x9a\x01\n" +
+	"\fremove_hosts\x18\t \x01(\x03R\vremoveHosts\"\x86\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -4637,7 +4779,12 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x03R\tmaxQueued\x12\x16\n" +
-	"\x06tokens\x18\x06 \x03(\fR\x06tokens\"\xd2\x02\n" +
+	"\x06tokens\x18\x06 \x03(\fR\x06tokens\x12\x19\n" +
+	"\bmin_rate\x18\a \x01(\x01R\aminRate\x12\x19\n" +
+	"\bmin_part\x18\b \x01(\x01R\aminPart\x12\x19\n" +
+	"\bcap_rate\x18\t \x01(\x01R\acapRate\x12\x19\n" +
+	"\bcap_part\x18\n" +
+	" \x01(\x01R\acapPart\"\xd2\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -4717,7 +4864,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\tDeparture\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\rR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x92\x05\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xac\x05\n" +
 	"\x06Coflow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\rR\x06tenant\x12\x12\n" +
@@ -4747,7 +4894,8 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\vlower_bound\x18\x1e \x01(\bR\n" +
 	"lowerBound\x12\x10\n" +
 	"\x03job\x18( \x01(\tR\x03job\x12\x1a\n" +
-	"\bexpected\x18) \x01(\x03R\bexpected\"\xb9\x03\n" +
+	"\bexpected\x18) \x01(\x03R\bexpected\x12\x18\n" +
+	"\aurgency\x18K \x01(\rR\aurgency\"\xb9\x03\n" +
 	"\n" +
 	"Unfinished\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x12\n" +
@@ -4783,7 +4931,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4802,115 +4950,117 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*SealCommand)(nil),  // 14: shufflefair.store.v1.SealCommand
 	(*Seal)(nil),         // 15: shufflefair.store.v1.Seal
 	(*Cancel)(nil),       // 16: shufflefair.store.v1.Cancel
-	(*End)(nil),          // 17: shufflefair.store.v1.End
-	(*Ending)(nil),       // 18: shufflefair.store.v1.Ending
-	(*Checkpoint)(nil),   // 19: shufflefair.store.v1.Checkpoint
-	(*Progress)(nil),     // 20: shufflefair.store.v1.Progress
-	(*Tally)(nil),        // 21: shufflefair.store.v1.Tally
-	(*Retry)(nil),        // 22: shufflefair.store.v1.Retry
-	(*Absent)(nil),       // 23: shufflefair.store.v1.Absent
-	(*Starts)(nil),       // 24: shufflefair.store.v1.Starts
-	(*Start)(nil),        // 25: shufflefair.store.v1.Start
-	(*Date)(nil),         // 26: shufflefair.store.v1.Date
-	(*Expire)(nil),       // 27: shufflefair.store.v1.Expire
-	(*Configure)(nil),    // 28: shufflefair.store.v1.Configure
-	(*Fork)(nil),         // 29: shufflefair.store.v1.Fork
-	(*Uplinks)(nil),      // 30: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 31: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 32: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 33: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 34: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 35: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 36: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 37: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 38: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 39: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 40: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 41: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 42: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 43: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 44: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 45: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 46: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 47: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 48: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 49: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 50: shufflefair.store.v1.Unfinished
-	(*Caller)(nil),       // 51: shufflefair.store.v1.Caller
-	(*SoleCaller)(nil),   // 52: shufflefair.store.v1.SoleCaller
+	(*SetUrgency)(nil),   // 17: shufflefair.store.v1.SetUrgency
+	(*End)(nil),          // 18: shufflefair.store.v1.End
+	(*Ending)(nil),       // 19: shufflefair.store.v1.Ending
+	(*Checkpoint)(nil),   // 20: shufflefair.store.v1.Checkpoint
+	(*Progress)(nil),     // 21: shufflefair.store.v1.Progress
+	(*Tally)(nil),        // 22: shufflefair.store.v1.Tally
+	(*Retry)(nil),        // 23: shufflefair.store.v1.Retry
+	(*Absent)(nil),       // 24: shufflefair.store.v1.Absent
+	(*Starts)(nil),       // 25: shufflefair.store.v1.Starts
+	(*Start)(nil),        // 26: shufflefair.store.v1.Start
+	(*Date)(nil),         // 27: shufflefair.store.v1.Date
+	(*Expire)(nil),       // 28: shufflefair.store.v1.Expire
+	(*Configure)(nil),    // 29: shufflefair.store.v1.Configure
+	(*Fork)(nil),         // 30: shufflefair.store.v1.Fork
+	(*Uplinks)(nil),      // 31: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 32: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 33: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 34: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 35: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 36: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 37: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 38: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 39: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 40: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 41: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 42: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 43: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 44: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 45: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 46: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 47: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 48: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 49: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 50: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 51: shufflefair.store.v1.Unfinished
+	(*Caller)(nil),       // 52: shufflefair.store.v1.Caller
+	(*SoleCaller)(nil),   // 53: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
 	14, // 1: shufflefair.store.v1.Command.seal:type_name -> shufflefair.store.v1.SealCommand
 	16, // 2: shufflefair.store.v1.Command.cancel:type_name -> shufflefair.store.v1.Cancel
-	17, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
-	19, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
-	27, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
-	28, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
+	18, // 3: shufflefair.store.v1.Command.end:type_name -> shufflefair.store.v1.End
+	20, // 4: shufflefair.store.v1.Command.checkpoint:type_name -> shufflefair.store.v1.Checkpoint
+	28, // 5: shufflefair.store.v1.Command.expire:type_name -> shufflefair.store.v1.Expire
+	29, // 6: shufflefair.store.v1.Command.configure:type_name -> shufflefair.store.v1.Configure
 	13, // 7: shufflefair.store.v1.Command.fence:type_name -> shufflefair.store.v1.Fence
 	10, // 8: shufflefair.store.v1.Command.reserve:type_name -> shufflefair.store.v1.Reserve
-	24, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
+	25, // 9: shufflefair.store.v1.Command.starts:type_name -> shufflefair.store.v1.Starts
 	1,  // 10: shufflefair.store.v1.Command.redeem:type_name -> shufflefair.store.v1.Register
 	11, // 11: shufflefair.store.v1.Command.delegate:type_name -> shufflefair.store.v1.Delegate
-	26, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
+	27, // 12: shufflefair.store.v1.Command.date:type_name -> shufflefair.store.v1.Date
 	6,  // 13: shufflefair.store.v1.Command.put_jobs:type_name -> shufflefair.store.v1.PutJobs
 	2,  // 14: shufflefair.store.v1.Command.use:type_name -> shufflefair.store.v1.Use
-	23, // 15: shufflefair.store.v1.Command.absent:type_name -> shufflefair.store.v1.Absent
-	10, // 16: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
-	9,  // 17: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
-	4,  // 18: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
-	3,  // 19: shufflefair.store.v1.Use.batches:type_name -> shufflefair.store.v1.UsedBatch
-	7,  // 20: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
-	12, // 21: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
-	10, // 22: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
-	15, // 23: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
-	18, // 24: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
-	20, // 25: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
-	22, // 26: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
-	21, // 27: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
-	25, // 28: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	33, // 29: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	34, // 30: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	37, // 31: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	44, // 32: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	35, // 33: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	36, // 34: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	39, // 35: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	41, // 36: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	39, // 37: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	32, // 38: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	30, // 39: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	29, // 40: shufflefair.store.v1.Configure.forks:type_name -> shufflefair.store.v1.Fork
-	31, // 41: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	38, // 42: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	40, // 43: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	42, // 44: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	43, // 45: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	45, // 46: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	28, // 47: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	13, // 48: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	49, // 49: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	49, // 50: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	25, // 51: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	12, // 52: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	48, // 53: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	8,  // 54: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	5,  // 55: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	47, // 56: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	3,  // 57: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
-	23, // 58: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
-	49, // 59: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
-	50, // 60: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	15, // 61: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	20, // 62: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	9,  // 63: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	52, // 64: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	51, // 65: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 15: shufflefair.store.v1.Command.absent:type_name -> shufflefair.store.v1.Absent
+	17, // 16: shufflefair.store.v1.Command.set_urgency:type_name -> shufflefair.store.v1.SetUrgency
+	10, // 17: shufflefair.store.v1.Register.reserve:type_name -> shufflefair.store.v1.Reserve
+	9,  // 18: shufflefair.store.v1.Register.asked:type_name -> shufflefair.store.v1.Reading
+	4,  // 19: shufflefair.store.v1.Use.all:type_name -> shufflefair.store.v1.Used
+	3,  // 20: shufflefair.store.v1.Use.batches:type_name -> shufflefair.store.v1.UsedBatch
+	7,  // 21: shufflefair.store.v1.PutJobs.jobs:type_name -> shufflefair.store.v1.JobRuns
+	12, // 22: shufflefair.store.v1.Delegate.quota:type_name -> shufflefair.store.v1.Quota
+	10, // 23: shufflefair.store.v1.Delegate.reserve:type_name -> shufflefair.store.v1.Reserve
+	15, // 24: shufflefair.store.v1.SealCommand.seal:type_name -> shufflefair.store.v1.Seal
+	19, // 25: shufflefair.store.v1.End.endings:type_name -> shufflefair.store.v1.Ending
+	21, // 26: shufflefair.store.v1.Checkpoint.coflows:type_name -> shufflefair.store.v1.Progress
+	23, // 27: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
+	22, // 28: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
+	26, // 29: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
+	34, // 30: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	35, // 31: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	38, // 32: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	45, // 33: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	36, // 34: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	37, // 35: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	40, // 36: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	42, // 37: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	40, // 38: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	33, // 39: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	31, // 40: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	30, // 41: shufflefair.store.v1.Configure.forks:type_name -> shufflefair.store.v1.Fork
+	32, // 42: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	39, // 43: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	41, // 44: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	43, // 45: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	44, // 46: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	46, // 47: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	29, // 48: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	13, // 49: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	50, // 50: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	50, // 51: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	26, // 52: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	12, // 53: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	49, // 54: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	8,  // 55: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	5,  // 56: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	48, // 57: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	3,  // 58: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
+	24, // 59: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
+	50, // 60: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
+	51, // 61: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	15, // 62: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	21, // 63: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	9,  // 64: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	53, // 65: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	52, // 66: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -4935,6 +5085,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 		(*Command_PutJobs)(nil),
 		(*Command_Use)(nil),
 		(*Command_Absent)(nil),
+		(*Command_SetUrgency)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4942,7 +5093,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

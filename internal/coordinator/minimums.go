@@ -1,0 +1,52 @@
+package coordinator
+
+// Minimums must fit the ports, but a slower host may join at any time, and must not be refused for that. So only a change of
+// the tenants or of the slice is checked here. A gate on which they do not fit lowers them all alike.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// assumedCapacity stands for the ports of a cluster that knows of none yet.
+const assumedCapacity = 1e7 * coflow.Mbps
+
+// checkBounds refuses a change after which the minimums would not fit the slowest or the fastest port.
+func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configure) error {
+	tenants := old.TenantsAfter(*change)
+	if !slices.ContainsFunc(tenants, func(t coflow.TenantEntry) bool { return t.Min.IsSet() }) {
+		return nil
+	}
+	var capacities []coflow.Rate
+	views := c.hostViews()
+	for _, h := range old.Hosts {
+		if capacity := cmp.Or(h.Capacity, views[h.ID].Capacity); capacity > 0 && !h.Expired() {
+			capacities = append(capacities, capacity)
+		}
+	}
+	if len(capacities) == 0 {
+		capacities = append(capacities, assumedCapacity)
+	}
+	settings := cmp.Or(change.Settings, &old.Settings)
+	if err := cmp.Or(settings.CheckBounds(tenants, slices.Min(capacities)), settings.CheckBounds(tenants, slices.Max(capacities))); err != nil {
+		return invalid("minimum: %v", err)
+	}
+	return nil
+}
+
+func updatePortRate(value *coflow.PortRate, given *apiv1.PortRate) {
+	if given != nil {
+		*value = coflow.PortRate{Rate: coflow.Rate(given.Mbps) * coflow.Mbps, Part: given.Part}
+	}
+}
+
+func showPortRate(p coflow.PortRate) *apiv1.PortRate {
+	if !p.IsSet() {
+		return nil
+	}
+	return &apiv1.PortRate{Mbps: float64(p.Rate / coflow.Mbps), Part: p.Part}
+}

@@ -1,0 +1,119 @@
+package gate
+
+// A cap is a token bucket for a tenant or a department, which all its bytes pay. While that is empty, its large coflows wait
+// outside the gate's queues. Small ones may overdraw it a little, and probes always pass. No kernel grants such a tenant's bytes
+// by itself, since it knows no buckets but the port's.
+//
+// Invariant: but for probes, no second holds more than the cap's rate over that second, capDepth, capOverdraft and capFrame.
+
+import "github.com/shufflefair/shufflefair/internal/coflow"
+
+// A hold says which of a tenant's flows wait for its cap.
+type hold uint8
+
+const (
+	holdNone hold = iota
+	holdLarge
+	holdAll
+)
+
+type capBucket struct {
+	rate   coflow.Rate // or 0 for no cap
+	paidAt coflow.Time // when all that was granted has been earned
+	hold   hold
+}
+
+func (b *capBucket) setRate(rate coflow.Rate) {
+	if rate != b.rate {
+		*b = capBucket{rate: rate}
+	}
+}
+
+func (b *capBucket) take(now coflow.Time, n coflow.Bytes) {
+	if b.rate == 0 {
+		return
+	}
+	b.paidAt = max(b.paidAt, now-capDepth) + b.rate.Time(n)
+	if b.paidAt > now+capOverdraft {
+		b.hold = holdAll
+	} else if b.paidAt > now {
+		b.hold = max(b.hold, holdLarge)
+	}
+}
+
+func (b *capBucket) refund(n coflow.Bytes) {
+	if b.rate > 0 {
+		b.paidAt -= b.rate.Time(n)
+	}
+}
+
+// ease lifts a hold once the bucket has earned capFrame more than it needs, since each change takes a look at all the tenant's flows.
+// It returns when to call it again.
+func (b *capBucket) ease(now coflow.Time) coflow.Time {
+	small, large := b.paidAt-capOverdraft+capFrame, b.paidAt+capFrame
+	switch {
+	case b.hold == holdAll && now < small:
+		return small
+	case b.hold != holdNone && now < large:
+		b.hold = holdLarge
+		return large
+	}
+	b.hold = holdNone
+	return coflow.Never
+}
+
+// chargeCaps follows a grant to a tenant that has a cap.
+func (g *Gate) chargeCaps(now coflow.Time, t *tenant, n coflow.Bytes) {
+	t.cap.take(now, n)
+	t.department.cap.take(now, n)
+	if max(t.cap.hold, t.department.cap.hold) > t.hold {
+		g.holdsTenants = true
+		g.followHolds(t.department)
+	}
+}
+
+func (g *Gate) followHolds(d *department) {
+	for _, t := range d.teams {
+		if now := max(t.cap.hold, d.cap.hold); now != t.hold {
+			t.hold = now
+			g.rerankTenant(t)
+		}
+	}
+}
+
+// easeCaps returns when a hold is next to be lifted.
+func (g *Gate) easeCaps(now coflow.Time) coflow.Time {
+	next := coflow.Never
+	if !g.holdsTenants {
+		return next
+	}
+	for _, d := range g.departments {
+		next = min(next, d.cap.ease(now))
+		for _, t := range d.teams {
+			next = min(next, t.cap.ease(now))
+		}
+		g.followHolds(d)
+	}
+	g.holdsTenants = next != coflow.Never
+	return next
+}
+
+// isHeld reports whether a flow must wait for its tenant's cap. A sender stops asking first, and uses the credit that it has.
+func (g *Gate) isHeld(f *Flow, need Need) bool {
+	h := f.coflow.tenant.hold
+	return h != holdNone && !f.state.Probed && (h == holdAll || need == g.asideNeed() && !g.Urgent(f))
+}
+
+// Capped reports whether the flow's tenant has a cap.
+func (f *Flow) Capped() bool { return f.Joined() && f.coflow.tenant.leastCap > 0 }
+
+// LowestCap is that of the tenants that have flows here, or else the port's capacity.
+func (g *Gate) LowestCap() coflow.Rate {
+	lowest := g.terms.Capacity
+	for _, t := range g.tenants {
+		if t.leastCap > 0 {
+			lowest = min(lowest, t.leastCap)
+		}
+	}
+	return lowest
+}
