@@ -94,8 +94,16 @@ func (m *stateMachine) mayMerge(d decodedEntry) bool {
 
 // mergeCheckpoints replaces those that some entries begin with by the commands that finish them.
 func (m *stateMachine) mergeCheckpoints(all []decodedEntry) {
+	var saved []registry.Checkpoint
 	for i := 0; i < len(all) && m.mayMerge(all[i]); i++ {
-		all[i].command = m.registry.Merge(all[i].command.(registry.Checkpoint))
+		saved = append(saved, all[i].command.(registry.Checkpoint))
+	}
+	var threads func(int, func(int))
+	if m.observer != nil { // No call waits for a follower.
+		threads = func(parts int, do func(part int)) { spread(parts, parts, do) }
+	}
+	for i, rest := range m.registry.Merge(saved, threads) {
+		all[i].command = rest
 	}
 }
 

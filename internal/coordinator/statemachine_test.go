@@ -15,6 +15,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 func apply(m *stateMachine, entry []byte) outcome {
@@ -101,3 +103,48 @@ func TestCheckpointsGiveOneStateHoweverTheyAreBatched(t *testing.T) {
 		t.Errorf("the members differ: %v", err)
 	}
 }
+
+func TestCheckpointsThatThreadsMergeLeaveTheStateThatOneWould(t *testing.T) {
+	const coflows = 600
+	dice := rand.New(rand.NewPCG(3, 4))
+	var entries []replica.Entry
+	for range 30 {
+		var saved registry.Checkpoint
+		for range 200 { // Some come twice.
+			sum := coflow.Bytes(dice.IntN(1e6))
+			sinks := []plan.SinkBytes{{Sink: wire.HostSink(coflow.Host(dice.IntN(5))), Sum: sum}}
+			saved = append(saved, plan.Progress{Coflow: coflow.ID(1 + dice.IntN(coflows)), Sinks: sinks, WithSums: sum, Width: dice.Uint32N(9)})
+		}
+		command := registry.Command(saved)
+		if dice.IntN(4) == 0 {
+			command = registry.Cancel{Coflow: saved[0].Coflow}
+		}
+		entries = append(entries, replica.Entry{Data: registry.Encode(compat.Newest, 0, command)})
+	}
+	var snapshots [2]bytes.Buffer
+	for i := range snapshots {
+		m := seededMachine(nil)
+		for n := range coflows {
+			register(m, fmt.Sprint(n))
+		}
+		if i == 0 {
+			for _, e := range entries {
+				m.Apply(e)
+			}
+		} else {
+			m.observer = onlyLeading{}
+			m.Apply(entries...)
+		}
+		if err := m.Snapshot()(&snapshots[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !bytes.Equal(snapshots[0].Bytes(), snapshots[1].Bytes()) {
+		t.Error("a leader's state differs from a follower's")
+	}
+}
+
+// onlyLeading makes a state machine act as a leader's, and is told of no change.
+type onlyLeading struct{ registry.Observer }
+
+func (onlyLeading) Applied() {}

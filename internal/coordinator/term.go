@@ -222,7 +222,7 @@ func (t *term) End(id coflow.ID, s coflow.State) {
 
 // noteChange remembers a coflow whose state has changed, until Applied.
 func (t *term) noteChange(id coflow.ID) {
-	if t.leading() != t { // No call can wait in a term that is still being set up.
+	if !t.waiters.has(id) { // Calls join them under the registry's lock.
 		return
 	}
 	changed, _ := t.state.registry.Get(registry.Caller{Admin: true}, id)

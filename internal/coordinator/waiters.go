@@ -59,6 +59,12 @@ func (all *waiters) add(w *waiter) error {
 	return nil
 }
 
+func (all *waiters) has(id coflow.ID) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.byCoflow[id] != nil
+}
+
 // release ends a wait early, unless the wait is over already.
 func (all *waiters) release(w *waiter, why error) {
 	all.mu.Lock()

@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"slices"
-
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
@@ -11,40 +9,81 @@ import (
 type Checkpoint []plan.Progress
 
 func (saved Checkpoint) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	return r.Merge(saved).apply(r, now)
+	return r.Merge([]Checkpoint{saved}, nil)[0].apply(r, now)
 }
 
-// Merge does most of the work of a Checkpoint, and returns the command that does the rest. Only further merges may come before
-// that one. Reads may overlap with it, since it changes nothing that they see.
-func (r *Registry) Merge(saved Checkpoint) Command {
-	counts := make(merged, 0, len(saved))
-	for some := range slices.Chunk(saved, prefetched) {
-		records := r.prefetchProgress(some)
-		for i := range some {
-			if c, p := records[i], &some[i]; c == nil {
-				counts = append(counts, mergedCount{final: finalCountOf(p)})
+// coflowsPerThread take several times as long to merge as a thread does to wake.
+const coflowsPerThread, mergingThreads = 64, 4
+
+// Merge does most of the work of some Checkpoints, and returns the commands that do the rest. Nothing may come before those.
+// Reads may overlap with it, since it changes nothing that they see.
+//
+// Each coflow is merged by itself, so spread may call do for all parts at once. If it is nil, the caller's thread does all.
+func (r *Registry) Merge(all []Checkpoint, spread func(parts int, do func(part int))) []Command {
+	commands, coflows := make([]Command, len(all)), 0
+	for i, saved := range all {
+		commands[i] = make(merged, len(saved))
+		coflows += len(saved)
+	}
+	parts := 1
+	if spread != nil {
+		parts = min(max(coflows/coflowsPerThread, 1), mergingThreads)
+	}
+	mergePart := func(part int) {
+		for i, saved := range all {
+			r.mergePart(saved, commands[i].(merged), part, parts)
+		}
+	}
+	if parts > 1 {
+		spread(parts, mergePart)
+	} else {
+		mergePart(0)
+	}
+	return commands
+}
+
+// mergePart fills in the counts of the coflows that fall to one part. A checkpoint's IDs have their low bits in common.
+func (r *Registry) mergePart(saved Checkpoint, counts merged, part, parts int) {
+	var some [prefetched]*plan.Progress
+	var places [prefetched]int
+	for next := 0; next < len(saved); {
+		n := 0
+		for ; next < len(saved) && n < prefetched; next++ {
+			if hash := uint64(saved[next].Coflow) * 0x9e3779b97f4a7c15 >> 32; int(hash*uint64(parts)>>32) == part {
+				some[n], places[n] = &saved[next], next
+				n++
+			}
+		}
+		records := r.prefetchProgress(some[:n])
+		for i, p := range some[:n] {
+			if c := records[i]; c == nil {
+				counts[places[i]] = mergedCount{ended: true, final: finalCountOf(p)}
 			} else if c.State == coflow.Active {
-				counts = append(counts, r.mergeProgress(c, p))
+				counts[places[i]] = r.mergeProgress(c, p)
 			}
 		}
 	}
-	return counts
 }
 
 // merged is what is left to do of a Checkpoint.
 type merged []mergedCount
 
+// A mergedCount is zero for a coflow that is queued.
 type mergedCount struct {
 	active  *record
-	final   finalCount // if active is nil
+	ended   bool
+	final   finalCount // if it has ended
 	service coflow.Bytes
 	wider   uint32 // by so many hosts
 }
 
 func (counts merged) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	for _, n := range counts {
-		if n.active == nil {
+	for i := range counts {
+		n := &counts[i]
+		if n.ended {
 			r.raiseFinalCount(now, n.final)
+		}
+		if n.active == nil {
 			continue
 		}
 		if n.wider > 0 {

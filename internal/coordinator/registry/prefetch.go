@@ -2,6 +2,8 @@ package registry
 
 import (
 	"runtime"
+
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // Applying the log mostly waits for memory. These functions read what a few coflows' commands will touch, in short loops whose
@@ -11,7 +13,7 @@ import (
 const prefetched = 16
 
 // prefetchProgress also returns the records of those coflows that are unfinished.
-func (r *Registry) prefetchProgress(saved Checkpoint) (records [prefetched]*record) {
+func (r *Registry) prefetchProgress(saved []*plan.Progress) (records [prefetched]*record) {
 	var states [prefetched]*liveState
 	for i := range saved {
 		records[i] = r.live[saved[i].Coflow]
