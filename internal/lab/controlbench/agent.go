@@ -43,6 +43,7 @@ type hostCoflow struct {
 	ended   bool
 
 	tallyChanged bool // A connection from this host has begun or ended since its last report.
+	tallyTold    bool // One was open at some report.
 }
 
 // A schedule is what an agent must know of a coflow between reports. An agent keeps its schedules in one slice, so that
@@ -307,9 +308,9 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 				u.told = bytes
 			}
 		}
-		if u := c.hostCoflow; a.worker.InPlace && (u.tallyChanged || r.Full && u.ports[coflow.Egress].open+u.ports[coflow.Egress].finished > 0) {
+		if u := c.hostCoflow; a.worker.InPlace && (u.tallyChanged || r.Full) && (u.tallyTold || c.open[coflow.Egress]) {
 			r.Tallies = append(r.Tallies, wire.CoflowTally{Coflow: c.id, Open: c.open[coflow.Egress]})
-			u.tallyChanged = false
+			u.tallyChanged, u.tallyTold = false, true
 		}
 		in := &c.hostCoflow.ports[coflow.Ingress]
 		if summed := c.open[coflow.Ingress] || a.worker.InPlace && in.finished > 0 && (r.Full || changed); r.Crowded && summed && (r.Full || counts || changed) {

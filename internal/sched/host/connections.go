@@ -194,6 +194,8 @@ func (cn *Connections) takeTallies(full bool, rates *quota.Buckets) (tallies []w
 		routine := !full && c.tally.IsClean()
 		switch {
 		case c.state.Ended():
+		case !c.tally.IsUsed():
+			cn.coflows.noteChanged(c)
 		case routine && c.told.waits: // The row says Held meanwhile.
 			return false
 		case len(tallies) >= talliesPerReport:

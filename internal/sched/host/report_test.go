@@ -366,7 +366,7 @@ func TestAHostReportsAConnectionAtOnceOnlyIfAnEndingMayWaitForThat(t *testing.T)
 		gap   time.Duration
 		steps []step
 	}{
-		"a short one":                  {0, []step{begin, {event: "end"}, {"wait", Heartbeat, false, coflow.Clean}}},
+		"a short one":                  {0, []step{begin, {event: "end"}}},
 		"one aloud":                    {0, []step{{"begin aloud", ms, true, coflow.Clean}, {"lose", ms, true, coflow.Lost}, {"end", ms, false, coflow.Lost}}},
 		"one aloud in a large cluster": {Heartbeat, []step{{event: "begin aloud"}, told}},
 		"a lost one":                   {0, []step{begin, {"lose", ms, true, coflow.Lost}, {"end", ms, false, coflow.Lost}}},
@@ -431,5 +431,19 @@ func TestACoflowThatEndsBeforeItsFirstRowGetsALastOne(t *testing.T) {
 	}
 	if len(rows) != 1 || rows[0].Coflow != first.Coflow || rows[0].Ports[coflow.Ingress].Bytes != 10*coflow.KB {
 		t.Errorf("the last rows are %+v", rows)
+	}
+}
+
+func TestAConnectionThatCameAndWentBetweenTwoReportsLeavesNoTally(t *testing.T) {
+	s := newTestNet(t, 1)
+	a := s.hosts[0]
+	s.run(ms)
+	conn := a.Connections.Open(s.now, ticket)
+	a.Connections.Begin(s.now, conn)
+	a.Connections.End(s.now, conn)
+	a.reports = nil
+	s.run(Heartbeat)
+	if len(a.reports) != 1 || len(a.reports[0].Tallies) > 0 || len(a.reports[0].Coflows) != 1 || a.reports[0].Coflows[0].Held {
+		t.Errorf("the reports %+v followed", a.reports)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // outlive the leader until the count is settled: until every host that was in contact during the coflow has told all that it has.
 //
 // The log keeps those that it had at the end. Hosts keep the others until a lease says that the log has the settled count or,
-// if that takes over settleWithin, the watermarks themselves.
+// if that takes over settleHeartbeats, the watermarks themselves.
 //
 // Some hosts are not waited for: see reopening.go.
 //
@@ -23,8 +23,9 @@ import (
 // See journal/decisions/a-count-rises-after-the-end.md and journal/decisions/a-count-settles.md.
 
 const (
-	// settleWithin is longer than a count takes to settle while all hosts report.
-	settleWithin = time.Second
+	// settleHeartbeats take longer than a count does to settle while all hosts report. It waits for the last row, and then for a
+	// lease and a report of every host.
+	settleHeartbeats = 5
 	// finalCountPatience is how long after its last row a coflow's count may become exact. It is then one of the lateCounts.
 	finalCountPatience = 10 * time.Second
 )
@@ -230,7 +231,7 @@ func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 		}
 		c.settled = c.settled || settles
 		c.exact = allTold && !givenUp && !c.marks.lacking && facts.turnover <= c.birth // What a former agent had yet to tell is lost.
-		c.savesMarks = c.savesMarks || givenUp || p.plannedAt-c.endedAt >= settleWithin
+		c.savesMarks = c.savesMarks || givenUp || p.plannedAt-c.endedAt >= settleHeartbeats*p.heartbeat()
 		if settles || c.reopens {
 			c.decidedWith = p.LastCheckpoint()
 		}

@@ -17,14 +17,11 @@ import (
 type Coflow struct {
 	own  coflow.Tally
 	open int  // connections that have begun, and not ended
-	used bool // There is something to tell.
+	told bool // The leader has been told some of it.
 }
 
 // Begin counts a connection to which a program may write from now on.
-func (c *Coflow) Begin() {
-	c.used = true
-	c.open++
-}
+func (c *Coflow) Begin() { c.open++ }
 
 // End undoes Begin. All of the coflow's connections have carried so many bytes by now.
 func (c *Coflow) End(carried coflow.Bytes) {
@@ -43,7 +40,7 @@ func (c *Coflow) Worsen(to coflow.Outcome, cause string) (news bool) {
 	if to <= c.own.Outcome {
 		return false
 	}
-	c.own.Outcome, c.own.Cause, c.used = to, causeForJob(cause), true
+	c.own.Outcome, c.own.Cause = to, causeForJob(cause)
 	return true
 }
 
@@ -55,10 +52,11 @@ func causeForJob(cause string) string {
 	return cmp.Or(strings.ToValidUTF8(cause[:min(len(cause), coflow.MaxCause)], ""), "no reason was given")
 }
 
-// IsUsed reports whether there is anything to tell.
-func (c *Coflow) IsUsed() bool { return c.used }
+// IsUsed reports whether there is anything to tell. Connections in place that have come and gone between two reports leave nothing.
+func (c *Coflow) IsUsed() bool { return c.told || c.open > 0 || c.own != coflow.Tally{} }
 
 // Report returns the whole tally.
 func (c *Coflow) Report(id coflow.ID) wire.CoflowTally {
+	c.told = true
 	return wire.CoflowTally{Coflow: id, Tally: c.own, Open: c.open > 0}
 }
