@@ -60,6 +60,7 @@ type conditions struct {
 	LagPlanner bool
 	FullDisk   bool
 	SlowDisk   bool
+	HandsOver  bool // A member stops as the daemon does on SIGTERM.
 }
 
 var childrenCanRun bool
@@ -216,8 +217,22 @@ func (c *child) startMember(o childConfig, where config.Overrides, log *slog.Log
 	if err != nil {
 		return err
 	}
-	c.closers = append(c.closers, member)
+	c.closers = append(c.closers, stoppingMember{member, c})
 	return c.keep(measures.Serve(member, node))
+}
+
+// A stoppingMember hands over only if it is told to, so that the end of a whole cluster takes no time.
+type stoppingMember struct {
+	*coordinator.Coordinator
+	of *child
+}
+
+func (m stoppingMember) Close() error {
+	if m.of.conditions.Load().HandsOver {
+		m.Resign(context.Background())
+		m.Leave(context.Background())
+	}
+	return m.Coordinator.Close()
 }
 
 func (c *child) startAgent(o childConfig, where config.Overrides, log *slog.Logger) error {

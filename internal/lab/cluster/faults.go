@@ -85,6 +85,17 @@ func (c *Cluster) injectAt(kind fault.Kind, target int) (undo func() error, err 
 	return c.inject(&activeFault{Kind: kind, targets: c.members}, target)
 }
 
+// StopMember is kill-member, after a planned stop.
+func (c *Cluster) StopMember(member int) (undo func() error, err error) {
+	c.mu.Lock()
+	p := c.members[member]
+	p.config.Conditions.HandsOver = true
+	p.sendConfig()
+	p.stop()
+	c.mu.Unlock()
+	return c.injectAt(fault.KillMember, member)
+}
+
 // CutLinks is break-links, and no agent can dial another until it is undone. It needs a cluster that was started with Faulty.
 func (c *Cluster) CutLinks() (undo func() error, err error) {
 	return c.inForce(c.inject(&activeFault{Kind: fault.BreakLinks, noDials: true}, 0))

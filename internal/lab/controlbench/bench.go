@@ -16,7 +16,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coordinator/reach"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
-	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -51,6 +50,7 @@ type Options struct {
 	ReportEvery    time.Duration // forces each agent's reports, whatever the leader asks; 0 for the real agent's pace
 	Failover       bool          // kills the leader just after the window
 	RollingRestart bool          // kills and restarts each member in turn after the window
+	Planned        bool          // stops members as SIGTERM does, where those two would kill them
 	DarkRack       bool          // silences rackSize agents early in the window
 	Apart          bool          // keeps the coordinators to half of the cores, and the load to the other half
 	Duration       time.Duration // of the measured window
@@ -73,6 +73,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("a report every %v: give 1ms to %v", o.ReportEvery, host.Heartbeat)
 	case o.RollingRestart && (o.Failover || o.DarkRack):
 		return errors.New("a rolling restart goes with no other fault: give it alone")
+	case o.Planned && !o.Failover && !o.RollingRestart:
+		return errors.New("no coordinator would be stopped: give --planned with --failover or --rolling-restart")
 	case o.DarkRack && o.Agents <= rackSize:
 		return fmt.Errorf("a dark rack would leave none of %d agents: give over %d", o.Agents, rackSize)
 	case o.Duration < time.Second || o.Duration > maxDuration:
@@ -165,7 +167,7 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		leader, err := c.Leader(ctx)
 		if err == nil {
 			part.Window.Kills = []time.Duration{clock.Now() - origin}
-			_, err = c.Inject(ctx, fault.KillMember, leader)
+			_, err = o.takeDown(ctx, c, leader)
 		}
 		if err != nil {
 			return nil, err

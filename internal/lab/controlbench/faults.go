@@ -24,6 +24,13 @@ const (
 	returnWithin, returnPerAgent = 8 * time.Second, 150 * time.Microsecond
 )
 
+func (o Options) takeDown(ctx context.Context, c *cluster.Cluster, member int) (restart func() error, _ error) {
+	if o.Planned {
+		return c.StopMember(member)
+	}
+	return c.Inject(ctx, fault.KillMember, member)
+}
+
 // restartMembers kills and restarts each member, and waits until it has caught up and has its agents back. It returns
 // when it killed leaders, since origin.
 func restartMembers(ctx context.Context, c *cluster.Cluster, o Options, origin coflow.Time, progress io.Writer) (kills []time.Duration, _ error) {
@@ -37,7 +44,7 @@ func restartMembers(ctx context.Context, c *cluster.Cluster, o Options, origin c
 		if m == leader {
 			kills = append(kills, began-origin)
 		}
-		restart, err := c.Inject(ctx, fault.KillMember, m)
+		restart, err := o.takeDown(ctx, c, m)
 		if err == nil {
 			err = restart()
 		}

@@ -48,10 +48,11 @@ For a load that takes several machines, see the commands prepare, play and merge
 	cmd.Flags().IntVar(&o.Agents, "agents", 2000, "synthetic agents")
 	cmd.Flags().IntVar(&o.Tenants, "tenants", 40, "tenants, among whom the coflows are divided")
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "keep the coordinators' logs and disks in this new directory")
-	// These two speed up nothing, and are off because they disturb the figures. Turn them on after a change to leases, relays or
+	// These three speed up nothing, and are off because they disturb the figures. Turn them on after a change to leases, relays or
 	// reports. See journal/decisions/what-a-large-leader-spends.md.
 	cmd.Flags().BoolVar(&o.DarkRack, "dark-rack", false, "silence 40 agents before the burst")
 	cmd.Flags().BoolVar(&o.RollingRestart, "rolling-restart", false, "after the measurement, kill and restart each coordinator in turn under the same load")
+	cmd.Flags().BoolVar(&o.Planned, "planned", false, "with --failover or --rolling-restart, stop coordinators as SIGTERM does, and kill none")
 	// This overloads the coordinators without starving their agents. It is off because it leaves cores idle. Turn it on when the
 	// load runs late. See journal/decisions/an-overloaded-leader.md.
 	cmd.Flags().BoolVar(&o.Apart, "apart", false, "keep the coordinators to half of the cores, and the load to the other half")
