@@ -35,6 +35,10 @@ type election struct {
 	ledTerm    uint64 // the last term that was seen to have a leader
 	resigned   uint64 // the last term whose leader said that it has stepped down
 
+	// The leader of goneTerm seems to have died. Until goneUntil, its messages are taken for some that it sent before.
+	goneTerm  uint64
+	goneUntil coflow.Time
+
 	patience patience
 	standAt  coflow.Time // when the leader is forgotten and the turns begin
 	retryAt  coflow.Time // when a pre-vote may be repeated
@@ -140,7 +144,8 @@ func (n *Node) expireLeader() {
 func (n *Node) heardFrom(m Message) {
 	switch m.Raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if m.Raft.GetTerm() != n.resigned {
+		isLate := n.running < n.goneUntil && m.Raft.GetTerm() == n.goneTerm
+		if m.Raft.GetTerm() != n.resigned && !isLate {
 			n.standAt = n.running + n.patience.hear(n.running)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -155,6 +160,18 @@ func (n *Node) leaderResigned(term uint64) {
 		n.resigned = term
 		n.standAt = n.running
 		n.expireLeader()
+	}
+}
+
+// Refused says that nothing listens at a member's address. If that is the leader, its process has ended, and there is no need
+// to wait for its silence. A mistake costs nothing unless a majority makes it, since the others refuse this member's pre-vote.
+func (n *Node) Refused(now coflow.Time, by Member) {
+	n.setTime(now)
+	if n.raft != nil && n.leading == nil && n.leader != raft.None && n.Leader() == by {
+		n.goneTerm, n.goneUntil = n.log.state.Term, n.running+lateGap
+		n.standAt = n.running
+		n.expireLeader()
+		n.advance()
 	}
 }
 

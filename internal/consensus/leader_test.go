@@ -226,3 +226,29 @@ func TestALeaderBlamesNoFollowerWhoseAnswersItHasLeftUnread(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A firewall may refuse a connection to a leader that lives.
+func TestAMinorityThatIsRefusedDeposesNoLeader(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		err := play(size, 1, func(w *world) {
+			w.converge()
+			members := w.byRole()
+			leader, term := members[0], members[0].Term()
+			for range 100 {
+				for _, m := range members[1 : 1+size/2] {
+					m.Do(func(node *consensus.Node, now coflow.Time) { node.Refused(now, leader.Member) })
+				}
+				w.wait(consensus.RetryPeriod)
+			}
+			w.wait(consensus.ElectionTimeout)
+			for _, m := range members {
+				if s := m.Status(); s.Term != term || s.Leader != leader.Name {
+					w.failf("%s has lost its leader", m.Name)
+				}
+			}
+		})
+		if err != nil {
+			t.Errorf("%d members: %v", size, err)
+		}
+	}
+}

@@ -85,6 +85,12 @@ func (c *Coordinator) TrustsItsPredecessor() bool {
 	return t != nil && t.predecessorVouched
 }
 
+// TookOverAtOnce reports whether it followed that one within an ordinary election.
+func (c *Coordinator) TookOverAtOnce() bool {
+	t := c.leading()
+	return t != nil && t.tookOverAtOnce
+}
+
 // Confirm returns once a majority has had a heartbeat. It takes no lock that StallPlanner holds.
 func (c *Coordinator) Confirm(ctx context.Context) error { return c.replica.Confirm(ctx) }
 

@@ -19,13 +19,18 @@ import (
 // The log may lack bytes that were delivered before this term. So an answer has the count of an inherited coflow only once the
 // leader has heard the hosts that may know more, and has saved what they said. Package plan's inherited.go says which hosts those are.
 // While one of them is unheard, the call answers at once and withholds the count. After that it waits for the one commit.
-// If the last leader vouched, no silent host can hold up a count for long, and a call also waits for the living hosts' first reports.
+//
+// If the last leader vouched for the log, that lacks no more than a failover may lose, and no silent host can hold up a count for long.
+// If this one then took over at once, its counts are about as fresh as any leader's, and no call waits. After a longer gap, flows
+// have run on unreported, and a call waits for the living hosts' first reports.
 //
 // Whoever shows a count loads savedCounts.whole first, and reads the registry afterwards. No lock is held in between.
 
 const (
 	// countsPatience bounds a call's wait for the commit. The call then fails, and is safe to repeat.
 	countsPatience = 5 * time.Second
+	// longestTakeOver covers an ordinary election, with time to spare.
+	longestTakeOver = time.Second
 	// firstReportsPatience is the age of a term from which no call waits for first reports.
 	firstReportsPatience = failoverBacklog + 500*time.Millisecond
 
@@ -101,6 +106,9 @@ func (t *term) missesHosts(k *takenCheckpoint, c registry.Coflow) bool {
 // lacks reports whether a log that has a checkpoint's round may lack some of a coflow's bytes from before the term.
 func (t *term) lacks(k *takenCheckpoint, c registry.Coflow) bool {
 	at, doubted := t.doubted.admittedAt.Load(c.ID)
+	if mayBeOwed := t.inheritedOwed && (doubted || c.Arrival.Or(c.ID) <= t.owedUpTo); t.tookOverAtOnce && !mayBeOwed {
+		return false
+	}
 	return doubted && k.at <= at.(coflow.Time) || t.missesHosts(k, c)
 }
 

@@ -203,6 +203,23 @@ func failOverFromACurrentLeader(t *testing.T, c *cluster) (vouched bool) {
 	return vouched
 }
 
+// A leader that waited for first reports would withhold the count.
+func TestNoCallWaitsForHostsAfterAPromptTakeOverFromACurrentLeader(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	job := connect(t, c, "ads")
+	cf := must(job.Register(patient(t), client.Registration{}))(t)
+	c.Members[c.Leader(t)].TakeReport(&wire.Report{Incarnation: 1, Seq: 1, Full: true, Marks: []wire.Watermark{{Coflow: cf.ID, Bytes: 1000}}})
+	eventually(t, "a saved count", func() bool { return must(job.Get(patient(t), cf.ID))(t).Service == 1000 })
+	eventually(t, "a prompt failover from a leader that vouched", func() bool { return failOverFromACurrentLeader(t, c) && c.Members[c.Leader(t)].TookOverAtOnce() })
+	c.Members[c.Leader(t)].Inspect(func(*plan.Planner, coflow.Time) { // The planner hears no host meanwhile.
+		if shown, err := job.Get(patient(t), cf.ID); shown.Service != 1000 {
+			t.Errorf("it shows %d bytes of 1000: %v", shown.Service, err)
+		}
+	})
+}
+
 // C132. The site restarts, and one host stays down. No later leader shows the older coflow's count either, but they show the newer ones.
 func TestOnlyTheCountsThatASilentHostMayHaveAreWithheldInLaterTerms(t *testing.T) {
 	testenv.Long(t)

@@ -51,6 +51,7 @@ func (t *term) beginCounts(last plan.Predecessor) {
 	if last.Vouched {
 		t.owedUpTo = last.Owed.UpTo
 		t.saved.owed.Store(&last.Owed)
+		t.tookOverAtOnce, t.inheritedOwed = t.replica.HeardAnotherLeaderWithin(longestTakeOver), len(last.Owed.By) > 0
 	}
 }
 

@@ -74,6 +74,8 @@ type term struct {
 	doubted            doubtedTickets
 	owedUpTo           coflow.Arrival // that of the newest coflow of which unheard hosts may know more
 	predecessorVouched bool           // for the log's counts
+	tookOverAtOnce     bool           // from such a predecessor
+	inheritedOwed      bool           // That one still waited for some hosts.
 	firstArrival       coflow.Arrival // Provisional tickets from then on are of this term.
 	saved              savedCounts
 

@@ -62,6 +62,22 @@ func TestFailoverTakesUnderASecond(t *testing.T) {
 	}
 }
 
+func TestAKilledLeaderIsReplacedWithoutWaitingForItsSilence(t *testing.T) {
+	sizes(t, func(t *testing.T, size int) {
+		withLeader(t, size, func(c *cluster, _ *node, _ []*node) {
+			for range 2 * size {
+				time.Sleep(time.Second)
+				leader := c.leader()
+				others := c.except(leader)
+				c.stop(leader)
+				c.within(consensus.ElectionTimeout/4, "a new leader", func() bool { return servingLeader(others...) != nil })
+				c.start(leader)
+				c.converge()
+			}
+		})
+	}, 3, 5)
+}
+
 func TestAFollowersTroublesCauseNoElection(t *testing.T) {
 	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
 		term := leader.term()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/consensus"
@@ -19,17 +20,22 @@ const maxQueued = 256
 // slowestDial is how long a connection and its handshake of TLS may take, as they do on crowded cores.
 const slowestDial = 5 * time.Second
 
+// A process that is being killed may still accept a connection, and then drop it. So a link tries maxProbes times, probeGap apart.
+const maxProbes, probeGap = 4, 2 * time.Millisecond
+
 // A route is a connection's purpose. Large messages have their own, so that no heartbeat waits behind a snapshot.
 type route struct {
 	to    Member
 	bulky bool
 }
 
-// A link sends the messages of one route, and dials whenever it has some and no connection.
+// A link sends the messages of one route, and dials whenever it has some and no connection. It also dials when its connection
+// has just broken, since a refusal then shows that the other member's process has ended.
 type link struct {
 	cfg   *Config
 	to    Member
 	queue chan *consensus.Message
+	gone  func() // is told of such a refusal
 
 	copying atomic.Bool // A copy of the log is queued, or being written. A member repeats its request meanwhile.
 }
@@ -48,6 +54,7 @@ func (r *Replica) send(m *consensus.Message) {
 	l := r.links[way]
 	if l == nil {
 		l = &link{cfg: &r.cfg, to: m.To, queue: make(chan *consensus.Message, maxQueued)}
+		l.gone = func() { r.step(func(node *consensus.Node, now time.Duration) { node.Refused(now, way.to) }) }
 		r.links[way] = l
 		r.tasks.Go(func() { l.run(r.ctx) })
 	}
@@ -74,24 +81,39 @@ func (l *link) finish(m *consensus.Message) {
 
 func (l *link) run(ctx context.Context) {
 	var refused string
-	for {
+	for probes := 0; ctx.Err() == nil; {
 		var first *consensus.Message
-		select {
-		case first = <-l.queue:
-		case <-ctx.Done():
-			return
+		if probes == 0 {
+			select {
+			case first = <-l.queue:
+			case <-ctx.Done():
+				return
+			}
 		}
-		began := time.Now()
+		began, pause := time.Now(), consensus.RetryPeriod
+		worked, err := l.connect(ctx, first)
 		var refusal refusal
-		if errors.As(l.connect(ctx, first), &refusal) && string(refusal) != refused {
-			refused = string(refusal)
-			l.cfg.Logger.Warn("another member refuses this one", "because", refused)
+		probes = max(probes-1, 0)
+		switch {
+		case errors.As(err, &refusal):
+			if string(refusal) != refused {
+				refused = string(refusal)
+				l.cfg.Logger.Warn("another member refuses this one", "because", refused)
+			}
+			probes = 0
+		case errors.Is(err, syscall.ECONNREFUSED):
+			l.gone()
+			probes = 0
+		case worked:
+			probes = maxProbes
+		case probes > 0:
+			pause = probeGap
 		}
 		for len(l.queue) > 0 { // These messages are out of date by now.
 			<-l.queue
 		}
 		l.copying.Store(false)
-		clock.Pause(ctx, consensus.RetryPeriod-time.Since(began))
+		clock.Pause(ctx, pause-time.Since(began))
 	}
 }
 
@@ -100,11 +122,11 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// connect sends messages over one connection until that fails, and says why it did.
-func (l *link) connect(ctx context.Context, first *consensus.Message) error {
+// connect sends messages over one connection until that fails, and says why it did, and whether any of them had arrived.
+func (l *link) connect(ctx context.Context, first *consensus.Message) (worked bool, _ error) {
 	conn, err := l.dial(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { hangUp(conn) })
@@ -114,7 +136,7 @@ func (l *link) connect(ctx context.Context, first *consensus.Message) error {
 	fail(l.stream(ctx, out, first))
 	reading.Wait()
 	out.deadline.Stop()
-	return context.Cause(ctx)
+	return out.acknowledged > 0, context.Cause(ctx)
 }
 
 // dial cannot tell a handshake that is slow from one whose packets are lost. The first needs time, and the second a new attempt,
@@ -147,7 +169,7 @@ func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	return quicker, nil
 }
 
-// stream puts all the messages that wait into one write.
+// stream begins with a message, unless that is nil. It puts all the messages that wait into one write.
 func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) error {
 	encoder := newEncoder(conn)
 	if err := encoder.gob.Encode(l.cfg.hello(l.to)); err != nil {
@@ -156,7 +178,14 @@ func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) 
 	if err := encoder.Flush(); err != nil { // Both ends' time-outs run until it has arrived, and a copy can take seconds to encode.
 		return err
 	}
-	for {
+	for ; ; m = nil {
+		if m == nil {
+			select {
+			case m = <-l.queue:
+			case <-ctx.Done():
+				return nil
+			}
+		}
 		err := encoder.encode(m)
 		l.finish(m)
 		if err == nil && len(l.queue) == 0 {
@@ -164,11 +193,6 @@ func (l *link) stream(ctx context.Context, conn net.Conn, m *consensus.Message) 
 		}
 		if err != nil {
 			return err
-		}
-		select {
-		case m = <-l.queue:
-		case <-ctx.Done():
-			return nil
 		}
 	}
 }

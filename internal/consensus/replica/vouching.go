@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,7 @@ import (
 // vouchings are guarded by Replica.stepping.
 type vouchings struct {
 	last     consensus.Vouching // the newest that this run has heard or sent
+	heardAt  time.Time          // when another member's message last changed that
 	campaign uint64             // the last term in which this member has stood
 	voters   map[string]consensus.Vouching
 }
@@ -45,7 +47,9 @@ func (v *vouchings) send(m *consensus.Message, vouches func(term uint64) bool) {
 
 func (v *vouchings) receive(m *consensus.Message) {
 	if m.Raft.GetType() != raftpb.MsgVoteResp {
-		v.last = newer(v.last, m.Vouching)
+		if newer(v.last, m.Vouching) != v.last {
+			v.last, v.heardAt = m.Vouching, time.Now()
+		}
 	} else if m.Raft.GetTerm() == v.campaign && v.voters != nil && !m.Raft.GetReject() {
 		v.voters[m.From.Name] = m.Vouching
 	}
@@ -80,4 +84,10 @@ func (r *Replica) VouchedFor(own uint64) (term uint64) {
 		}
 	})
 	return term
+}
+
+// HeardAnotherLeaderWithin reports whether this member has followed another leader so lately.
+func (r *Replica) HeardAnotherLeaderWithin(d time.Duration) (heard bool) {
+	r.look(func(*consensus.Node) { heard = time.Since(r.vouchings.heardAt) < d })
+	return heard
 }
