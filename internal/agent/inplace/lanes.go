@@ -201,7 +201,7 @@ func (c *connection) noticeChange() {
 		c.update()
 		return
 	}
-	if c.IsHeld() || c.OwesAck() {
+	if c.schedule.dozes || c.IsHeld() || c.OwesAck() {
 		c.stir()
 	}
 	c.noteSending(st)

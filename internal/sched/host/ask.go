@@ -76,6 +76,7 @@ func (out *Outbound) awaiting() bool {
 
 // refresh follows any change to a flow. It brings the flow's commitment and its places at the gate up to date.
 func (s *sendScheduler) refresh(now coflow.Time, out *Outbound) {
+	out.doze = awake
 	g := s.gate
 	f := &out.gated
 	s.setBuffered(now, &out.flow, out.unsent())

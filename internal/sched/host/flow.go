@@ -51,6 +51,7 @@ type flow struct {
 	napping     bool // the flow is making up for its reader's naps
 	stalled     bool // the reader is absent or has no room
 	activity    activity
+	doze        doze
 
 	creditAt     coflow.Time   // since when its credit has lain unused
 	backloggedAt coflow.Time   // since when it has been backlogged without a break

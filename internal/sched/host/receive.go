@@ -469,6 +469,9 @@ func (r *Receiver) hearAbort(now coflow.Time, peer coflow.Host, in *Inbound, m *
 // review times out the inbound flows whose senders or readers are gone, and does the others' periodic work.
 func (r *Receiver) review(now coflow.Time) {
 	r.flows.each(func(in *Inbound) {
+		if r.sched.lanes.dozes(now, &in.flow) {
+			return
+		}
 		if !in.hasReader() && in.orphanedFor > 0 {
 			in.orphanedFor += gate.ReviewPeriod
 		}
@@ -514,6 +517,9 @@ func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
 	}
 	if in.hasReader() {
 		r.addToShare(in, r.sched.gate.Entitled(&in.gated).Over(gate.ReviewPeriod))
+	}
+	if in.hasReader() && in.linked() && in.expired == 0 && !in.napping && !in.ReaderLags && in.readTo >= in.offset {
+		r.sched.lanes.dozeIfIdle(now, &in.flow)
 	}
 }
 

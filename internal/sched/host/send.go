@@ -378,6 +378,9 @@ func (s *Sender) review(now coflow.Time) {
 			s.fail(now, out, fmt.Errorf("%w: %w", ErrPeerLost, out.unreachable))
 			return
 		}
+		if s.sched.lanes.dozes(now, &out.flow) {
+			return
+		}
 		if s.timedOut(now, &out.flow) {
 			s.fail(now, out, fmt.Errorf("%w: it has not answered for %v", ErrPeerLost, s.config.PeerTimeout))
 			return
@@ -392,6 +395,9 @@ func (s *Sender) review(now coflow.Time) {
 			out.peer.Await(now)
 			out.pingDue = true
 			s.sched.scheduleAsk(out)
+		}
+		if out.phase == resumed && !out.askDue {
+			s.sched.lanes.dozeIfIdle(now, &out.flow)
 		}
 	})
 	s.openStalled(now)

@@ -117,6 +117,12 @@ func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
 
 func (a *standingAccount) drop(f *flow) { a.setTier(f, noStanding, 0) }
 
+// isShort reports whether review would lower some idle lanes.
+func (a *standingAccount) isShort(now coflow.Time) bool {
+	return now < a.scarceUntil[segmentTier] || now < a.scarceUntil[messageTier] ||
+		a.allowed[segmentTier] > a.pool(segmentTier) || a.allowed[messageTier] > a.pool(messageTier)
+}
+
 // review lowers an idle lane by a tier if others need that. It reports whether the lane must return its standing grant.
 func (a *standingAccount) review(now coflow.Time, f *flow) (recall bool) {
 	l := f.lane

@@ -1,12 +1,12 @@
 package clamp
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -164,11 +164,10 @@ func (c *Conn) inspect() (info bpfSocketInfo, err error) {
 		return info, fmt.Errorf("%w from %v", ErrNoSocket, c.Tuple)
 	}
 	info.Tuple = c.key()
-	packet, _ := binary.Append(make([]byte, ethernetHeader), binary.NativeEndian, info) // Its size is fixed.
+	raw := unsafe.Slice((*byte)(unsafe.Pointer(&info)), unsafe.Sizeof(info)) // Encoding it would take as long as the call.
+	packet := append(make([]byte, ethernetHeader, ethernetHeader+len(raw)), raw...)
 	err = c.run("inspect", packet, c.Number)
-	if err == nil {
-		_, err = binary.Decode(packet[ethernetHeader:], binary.NativeEndian, &info)
-	}
+	copy(raw, packet[ethernetHeader:])
 	if info.BbrMisled != 0 {
 		c.kernel.misledIn.Store(c.Pod, nil)
 		clock.Wake(c.kernel.misled)
