@@ -123,9 +123,7 @@ func TestSeedsThatStillBreakAPromise(t *testing.T) {
 		transports   Transports
 		number       uint64
 	}{
-		{"RY2", "tenant_share", Streams, 3585053},
 		{"RY3", "floor", InPlace, 1586005},
-		{"SH1", "progress", InPlace, 7586016},
 	} {
 		t.Run(fmt.Sprint(seed.number), func(t *testing.T) {
 			if !isExpectedToBreak(t, seed.bug, seed.promise) {

@@ -148,9 +148,18 @@ func (g *Gate) listBacklog(now coflow.Time, f *Flow) {
 	if f.state.Reserved && g.isPaced(t) {
 		g.watchPace(now, f)
 	} else if f.state.Reserved && now-f.matchedAt >= ReviewPeriod/2 {
+		g.catchUpClock(now, f)
 		f.state.Overdue = true
 		g.rewindClock(now, f)
 		g.refresh(f)
+	}
+}
+
+// catchUpClock is for a flow that is about to become overdue. Its path has served others since its clock was started. It would
+// go first with that old clock, and hand it on to the flows that are matched next, so the path's time would never move.
+func (g *Gate) catchUpClock(now coflow.Time, f *Flow) {
+	if first := g.FirstOn(f.path); first != nil && first.state.Overdue && !f.state.Overdue {
+		f.state.VirtualClock = max(f.state.VirtualClock, min(now, first.state.VirtualClock))
 	}
 }
 

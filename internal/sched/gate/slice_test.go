@@ -357,3 +357,30 @@ func TestAFewFlowsKeepNoTenantFromBeingPaidOnTime(t *testing.T) {
 		})
 	}
 }
+
+// A path's virtual time says whose turn has come. While it stands still, a flow that is one long turn ahead gets nothing.
+func TestNewFlowsDoNotStopTheClockOfASlowPath(t *testing.T) {
+	const capacity, span = 100 * coflow.Mbps, 3 * time.Second
+	b := newBench(capacity, false)
+	add := func(reserved coflow.Bytes) *Flow {
+		f := b.add(1, 1, coflow.GB)
+		b.SetPath(f, 1, capacity/20) // half of the slice
+		f.ours, f.theirs = reserved, reserved
+		b.match(b.now, f)
+		return f
+	}
+	busy := add(coflow.GB)
+	var newest *Flow
+	for b.now < span {
+		b.review()
+		newest = add(1)
+		b.run(ReviewPeriod, func(f *Flow, _ coflow.Bytes) {
+			if f != busy {
+				b.Leave(b.now, f)
+			}
+		})
+	}
+	if clock := newest.state.VirtualClock; clock < span*4/10 {
+		t.Errorf("the path has carried half of its slice for %v, and a new flow's clock starts at %v", span, clock)
+	}
+}

@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: open. All figures are simulated, and it was not staged on real processes.
+Status: fixed. All figures are simulated, and it was not staged on real processes.
 
 **Found by.** A trace of four seeds of `torture --scale 250 --transports in-place` that broke `progress`. They had been put down to T91, RT1 and G83 by their settings.
 
@@ -14,7 +14,7 @@ Status: open. All figures are simulated, and it was not staged on real processes
 4. The sender's kernel grants that credit. The window is now more than a unit and less than a segment, so TCP sends nothing.
 5. The receiver waits 300 ms for the unit. It should then give a segment, but `hasFailed` asks for a limit of exactly one unit. So it can choose a unit again.
 
-**The patch** [beside this file](the-rest-of-a-grant-voided-a-unit-probe.patch) has a receiver give a segment to a lane with such a rest. These figures are from the old runs. The second column of stalls has the rule switched on just before.
+**The fix** has a receiver give a segment to a lane with such a rest. These figures are from the old runs. The second column of stalls has the rule switched on just before.
 
 | seed | rest, bytes | the coflow's stall, s | with the rule |
 | --- | --- | --- | --- |
@@ -23,5 +23,6 @@ Status: open. All figures are simulated, and it was not staged on real processes
 | 3320114 | 229 | 2.54 | The run's longest falls from 2.91 to 2.27, with [the clock's rule](../scheduling/new-flows-stopped-a-slow-paths-clock.md) on too. |
 | 15860006 | 644 | 1.01 | not tried |
 
-It is not applied, because the simulator's long tests have not run with it, and it has no test of its own. With all three patches from the start, [7586016 is worse](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs). It costs a crowded port a segment where it had planned a unit, once after each turn in the slice.
+`TestACrowdedReceiversProbeIsOneThatTCPCanUse` fails without it. A seed is no test of it, since any change to a core draws another run: 7586016 [once got worse with it](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs), and later passed without it.
+It costs a crowded port a segment where it had planned a unit, once after each turn in the slice.
 The other way is to keep the sender from asking again until its return has left. That would keep the unit, and was not built.

@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: open. All figures are simulated, and it was not staged on real processes.
+Status: fixed. All figures are simulated, and it was not staged on real processes.
 
 **Found by.** `torture --scale 250 --seed 3585053`. A tenant of weight 7 was short by 2.8 s of its share of a declared uplink, beside one of weight 1,000.
 
@@ -16,7 +16,7 @@ Once that clock is a second late, `rewindClock` pulls every flow back to one fra
 
 The first guess was that retries are served late. The attempt plays no part.
 
-**The patch** is [beside this file](new-flows-stopped-a-slow-paths-clock.patch). It is not applied, because [a pinned seed fails](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs) with this patch and another together.
+**The fix** waited at first, because [a pinned seed failed](../../measurements/ten-seeds-traced.md#the-patches-in-whole-runs) with it and another patch together. It went in after [the windows on a full uplink](../../decisions/a-full-uplink.md).
 A flow that becomes overdue takes the clock of the first overdue flow, if that is later than its own. Only flows on congested paths are affected.
 
 Any change gives a seed another run. So these figures are from the old run, with the rule switched on just before the miss:
@@ -31,4 +31,4 @@ Any change gives a seed another run. So these figures are from the old run, with
 Then the path carries 1.8 to 2.3 MB/s for about 3 s, while its flows are due up to 2.6. The uplink queues for 13 to 39 ms, and the path's window in `windowLacks` has no room for another frame in most samples.
 So overdue bytes need a window that follows what is due, and not only the uplink's rate. That was not built, and whose bytes fill the queue was not traced.
 
-**Test.** `TestNewFlowsDoNotStopTheClockOfASlowPath` in `gate` comes with the patch, and fails without its rule. The seed is marked in `TestSeedsThatStillBreakAPromise`.
+**Test.** `TestNewFlowsDoNotStopTheClockOfASlowPath` in `gate` fails without the rule. The seed is no test of it: any change to a core draws another run, and it passed before the rule went in.
