@@ -164,6 +164,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Keeping the slice on an uplink that is slower than a port](decisions/slow-uplinks.md)
 - 2027-01-08 [Finding uplinks that nobody has declared](decisions/undeclared-racks.md)
+- 2027-01-10 [An uplink that is full both ways](decisions/a-full-uplink.md)
 - 2027-01-08 [Estimating an uplink that nobody has declared](decisions/estimating-an-uplink.md)
 - 2027-01-08 [Naming an uplink that does not look full](decisions/naming-the-bottleneck.md)
 - 2027-01-08 [Three queues in the switches](decisions/dscp.md)

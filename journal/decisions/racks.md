@@ -7,7 +7,7 @@ Status: current
 Figures are simulated unless they say otherwise. The workload is `racks` on 48 hosts in three racks, at 4:1 and 90% load, with `--scale 250`. It came from another generator than `workload racks`, with the same recipe.
 The simulated uplinks have deep queues and lose nothing.
 
-Later entries give [each far rack a pace and mend the failing seeds](slow-uplinks.md), [find undeclared uplinks](undeclared-racks.md), and add [DSCP](dscp.md).
+Later entries give [each far rack a pace and mend the failing seeds](slow-uplinks.md), [shrink the windows and the tolerances](a-full-uplink.md), [find undeclared uplinks](undeclared-racks.md), and add [DSCP](dscp.md).
 
 ## The problem
 
