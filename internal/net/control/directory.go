@@ -12,10 +12,22 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
-// The directory travels in pages: page 0 holds all but the hosts, and each of the others a run of host numbers.
+// The directory travels in pages. Page 0 has its version and signature, and so goes with every change. Each of the next pages holds a
+// run of host numbers, and the last one the tenants and tokens.
 // A page is known by a digest of its contents and not by a version, so any leader can tell what an agent lacks,
 // even after a restore, and a failover resends nothing.
-const hostsPerPage = 32
+const hostsPerPage, tenantsPage = 32, 1 << 31
+
+// swapTenants exchanges what belongs on tenantsPage.
+func swapTenants(a, b *wire.Directory) {
+	a.Tenants, b.Tenants = b.Tenants, a.Tenants
+	a.RevokedTokens, b.RevokedTokens = b.RevokedTokens, a.RevokedTokens
+	a.StandIns, b.StandIns = b.StandIns, a.StandIns
+}
+
+func listsNothing(d *wire.Directory) bool {
+	return len(d.Hosts)+len(d.Tenants)+len(d.RevokedTokens)+len(d.StandIns) == 0
+}
 
 func pageOf(h coflow.Host) uint32 { return 1 + uint32(h)/hostsPerPage }
 
@@ -30,7 +42,9 @@ type pagedDirectory struct {
 func paginate(d wire.Directory) *pagedDirectory {
 	e := &pagedDirectory{offer: wire.Offer{Version: d.Version}}
 	hosts := slices.SortedFunc(slices.Values(d.Hosts), func(a, b wire.HostEntry) int { return cmp.Compare(a.Host, b.Host) })
+	var tenants wire.Directory
 	d.Hosts = nil
+	swapTenants(&d, &tenants)
 	e.add(0, d)
 	for len(hosts) > 0 {
 		number := pageOf(hosts[0].Host)
@@ -40,6 +54,9 @@ func paginate(d wire.Directory) *pagedDirectory {
 		}
 		e.add(number, wire.Directory{Hosts: hosts[:n]})
 		hosts = hosts[n:]
+	}
+	if !listsNothing(&tenants) {
+		e.add(tenantsPage, tenants)
 	}
 	e.offer.Whole = wholeDigest(e.digests)
 	return e
@@ -113,11 +130,14 @@ func (r directoryCopy) with(pages []wire.Page) (directoryCopy, error) {
 		earlierHosts, oldHosts = aroundPage(oldHosts, page.Number, func(h *wire.HostEntry) uint32 { return pageOf(h.Host) })
 		earlierDigests, oldDigests = aroundPage(oldDigests, page.Number, func(d *wire.PageDigest) uint32 { return d.Number })
 		hosts, next.digests = append(append(hosts, earlierHosts...), part.Hosts...), append(next.digests, earlierDigests...)
+		if page.Number == 0 || !listsNothing(&part) {
+			next.digests = append(next.digests, page.PageDigest)
+		}
+		if page.Number == 0 || page.Number == tenantsPage {
+			swapTenants(&next.directory, &part)
+		}
 		if page.Number == 0 {
 			next.directory = part
-		}
-		if page.Number == 0 || len(part.Hosts) > 0 {
-			next.digests = append(next.digests, page.PageDigest)
 		}
 	}
 	next.directory.Hosts, next.digests = append(hosts, oldHosts...), append(next.digests, oldDigests...)

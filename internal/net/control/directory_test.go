@@ -16,6 +16,12 @@ func drawDirectory(t *rapid.T) (d wire.Directory) {
 	if rapid.Bool().Draw(t, "has members") {
 		d.Members = []string{"a", "b"}
 	}
+	if rapid.Bool().Draw(t, "has a tenant") {
+		d.Tenants = []wire.TenantEntry{{Name: rapid.SampledFrom([]string{"ads", "etl"}).Draw(t, "tenant")}}
+	}
+	if rapid.Bool().Draw(t, "has tokens") {
+		d.RevokedTokens, d.StandIns = []uint64{1}, []uint64{2}
+	}
 	for _, h := range slices.Sorted(slices.Values(rapid.SliceOfDistinct(rapid.Uint32Max(5*hostsPerPage), rapid.ID).Draw(t, "hosts"))) {
 		d.Hosts = append(d.Hosts, wire.HostEntry{Host: coflow.Host(h), Drained: rapid.Bool().Draw(t, "drained")})
 	}
@@ -53,5 +59,17 @@ func TestOneChangeAmongTenThousandHostsSendsOnePage(t *testing.T) {
 	to.Hosts[4321].Drained = true
 	if pages := pagesBetween(from, to); len(pages) != 1 || !pages[0].Last {
 		t.Errorf("sent %d pages", len(pages))
+	}
+}
+
+func TestAChangeOfAHostSendsNoTenant(t *testing.T) {
+	from := wire.Directory{Hosts: []wire.HostEntry{{Name: "host"}}, Signature: "old"}
+	for n := range coflow.Tenant(1000) {
+		from.Tenants = append(from.Tenants, wire.TenantEntry{Tenant: n, Name: "tenant", Weight: 1})
+	}
+	to := from
+	to.Hosts, to.Signature = []wire.HostEntry{{Name: "host", Drained: true}}, "new"
+	if sent := len(paginate(to).appendChanges(nil, paginate(from).digests)); sent > 200 {
+		t.Errorf("sent %d bytes", sent)
 	}
 }
