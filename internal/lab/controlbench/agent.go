@@ -261,6 +261,7 @@ func (a *agent) send(now coflow.Time, jitter float64, to func(*wire.Report)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := &a.report
+	now = max(now, a.leasedAt) // A lease may have come since the caller read the clock.
 	if a.worker.isDark(r.Host, now) {
 		a.nextReport.Store(int64(coflow.Never))
 		return
