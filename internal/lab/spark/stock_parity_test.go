@@ -187,3 +187,36 @@ func TestASessionsTokenMayBeReplacedWhileItsStageIsQueued(t *testing.T) {
 		t.Errorf("%s still holds the tenant's place, sealed: %v", cf.Name, cf.Sealed)
 	}
 }
+
+// This Spark calls itself newer than the jar. It then loses a class that only a corrupt block and the plugin need.
+func TestANewerSparkRunsWithTheJobsOwnNettyAndConnections(t *testing.T) {
+	version := Versions[len(Versions)-1]
+	r := start(t, version, cluster.Options{Hosts: 3}, nil)
+	first := t.TempDir()
+	shadow := func(name, content string) {
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(first, name)), 0o755))(r)
+		must(0, os.WriteFile(filepath.Join(first, name), []byte(content), 0o644))(r)
+	}
+	shadow("spark-version-info.properties", "version=9.0.0\n")
+	newer := r.Plugin(tenant).with(Conf{"spark.driver.extraClassPath": first, "spark.executor.extraClassPath": first})
+	netty := must(filepath.Glob(filepath.Join(homes[version], "jars", "netty-[bct]*.jar")))(r)
+	app := r.submit("fits", newer.with(Conf{
+		"spark.jars": strings.Join(append(netty, jar), ","), "spark.executor.userClassPathFirst": "true", "spark.shuffle.io.numConnectionsPerPeer": "2",
+	}))
+	job := Job{"query", 10_000, 64}
+	want := r.run(app, job)
+	r.checkTunnelled(app)
+	if stats := r.awaitCounter(app, "connections", 4); stats.Counters["connections"] != 4 {
+		t.Errorf("want two connections each way: %v", stats.Counters)
+	}
+	app.Close()
+
+	coflows := len(must(r.Admin.List(r.ctx, client.Filter{}))(r))
+	shadow("org/apache/spark/network/shuffle/checksum/Cause.class", "gone")
+	if got := r.run(r.submit("unfit", newer), job); got != want || len(must(r.Admin.List(r.ctx, client.Filter{}))(r)) != coflows {
+		t.Errorf("want %s and no new coflow, and got %s", want, got)
+	}
+	if said := strings.Join(r.pluginsWarnings("unfit"), "\n"); !strings.Contains(said, "run unscheduled, because this jar does not fit Spark 9.0.0") {
+		t.Errorf("the plugin has said %q", said)
+	}
+}

@@ -2,17 +2,17 @@ package io.shufflefair.spark;
 
 import io.shufflefair.spark.Settings.WhenUnavailable;
 import io.shufflefair.spark.Failure.Reason;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 
 /**
- * An executor's connections to the servers of blocks. As in stock Spark there is one to each server,
- * and it stays warm from stage to stage. A second is opened only while two stages fetch from that
- * server at once, so their number never depends on how many stages have run.
+ * An executor's connections to the servers of blocks. As in stock Spark each fetch draws one of
+ * {@code numConnectionsPerPeer} to its server, which stays warm from stage to stage. Another is opened
+ * only while two stages have drawn the same at once, so their number never depends on how many stages have run.
  *
  * <p>Connections are scheduled in place where both hosts can do that, and else go through tunnels.
  * An agent limits a tenant's tunnels, and at the limit takes away those that are parked. So
@@ -45,7 +45,7 @@ final class Connections {
   private final Internals internals;
   private final BlockStoreClient stock;
   private final boolean mayGoDirect;
-  private final Map<InetSocketAddress, List<Connection>> byServer = new HashMap<>();
+  private final Map<String, List<Connection>> byServer = new HashMap<>(); // and by the number drawn
   private final Map<String, Failure> unreachable = new HashMap<>();
   private final Map<String, Failure> tunnelled = new HashMap<>(); // hosts that have refused a claim
   private long crowdedUntil = Long.MIN_VALUE;
@@ -60,9 +60,9 @@ final class Connections {
 
   /** Returns a connection in the ticket's coflow, perhaps not yet open, for one call of fetch. */
   synchronized Connection to(Stage stage, Ticket ticket, String host, int port) throws Failure {
+    int drawn = ThreadLocalRandom.current().nextInt(internals.conf(stock).numConnectionsPerPeer());
     List<Connection> known =
-        byServer.computeIfAbsent(
-            InetSocketAddress.createUnresolved(host, port), unused -> new ArrayList<>(1));
+        byServer.computeIfAbsent(host + ":" + port + "#" + drawn, unused -> new ArrayList<>(1));
     for (Connection connection : known) {
       if (connection.share(stage, ticket)) {
         return connection;

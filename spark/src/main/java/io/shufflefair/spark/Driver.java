@@ -45,6 +45,9 @@ final class Driver implements DriverPlugin {
   /** A problem that the user should see in the driver's log. */
   static final String WARN = "complain";
 
+  /** Among the settings that executors start with, this says why the driver schedules nothing. */
+  static final String UNFIT = "unfit";
+
   /** Beyond a narrow range, so that an executor that finds it full is told why it cannot start. */
   private static final int PORT_RETRIES = 1_000;
 
@@ -68,7 +71,6 @@ final class Driver implements DriverPlugin {
   public Map<String, String> init(SparkContext spark, PluginContext context) {
     this.spark = spark;
     SparkConf conf = context.conf();
-    internals = new Internals(spark.version()); // refuses here a Spark that every executor would
     Agent agent = new Agent(new Settings(conf).agent, Settings.token(conf));
     JsonNode hello;
     try {
@@ -77,6 +79,12 @@ final class Driver implements DriverPlugin {
       throw new CannotStart(failure.getMessage());
     }
     chooseShufflePort(spark.conf(), hello.path("ports"));
+    try {
+      internals = new Internals(spark.version());
+    } catch (Unfit unfit) {
+      LOG.warn("shufflefair: {}", unfit.warning(hello.path("encrypt_payload").asBoolean()));
+      return Collections.singletonMap(UNFIT, unfit.getMessage());
+    }
     if (conf.getBoolean("spark.shuffle.push.enabled", false)) {
       LOG.warn(
           "shufflefair: push-based shuffle is on: its fetches are scheduled, its pushes are not");
@@ -120,7 +128,9 @@ final class Driver implements DriverPlugin {
   /** Spark calls this once the driver's block manager has started. */
   @Override
   public void registerMetrics(String appId, PluginContext context) {
-    internals.watchConnections(spark.env().blockManager(), new Bypass(metrics.bypassedBytes));
+    if (internals != null) {
+      internals.watchConnections(spark.env().blockManager(), new Bypass(metrics.bypassedBytes));
+    }
   }
 
   /** The type of parentIds differs between the versions of Scala, so it is looked up by name. */

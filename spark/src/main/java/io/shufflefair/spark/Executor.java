@@ -33,12 +33,22 @@ final class Executor implements ExecutorPlugin {
   private final Map<String, Stage> stages = new LruMap<>();
 
   @Override
-  public void init(PluginContext context, Map<String, String> unused) {
+  public void init(PluginContext context, Map<String, String> fromDriver) {
     this.context = context;
     settings = new Settings(context.conf());
     metrics = new Metrics(context.metricRegistry());
     agent = new Agent(settings.agent, null);
     BlockManager blocks = SparkEnv.get().blockManager();
+    Internals internals;
+    try {
+      if (fromDriver.containsKey(Driver.UNFIT)) {
+        throw new Unfit(fromDriver.get(Driver.UNFIT));
+      }
+      internals = new Internals(org.apache.spark.package$.MODULE$.SPARK_VERSION());
+    } catch (Unfit unfit) {
+      warnOnce(unfit.warning(hostEncrypts()));
+      return;
+    }
     try {
       checkReachable(blocks);
     } catch (Failure failure) {
@@ -47,11 +57,18 @@ final class Executor implements ExecutorPlugin {
         throw new CannotStart(failure.getMessage());
       }
     }
-    Internals internals = new Internals(org.apache.spark.package$.MODULE$.SPARK_VERSION());
     internals.watchConnections(blocks, new Bypass(metrics.bypassedBytes));
     connections = new Connections(this, internals, blocks.blockStoreClient());
     internals.replaceClient(blocks, new ScheduledClient(this, internals, blocks, connections));
     clock.every(REPORT_MS, this::report);
+  }
+
+  private boolean hostEncrypts() {
+    try {
+      return agent.greet(null).path("encrypt_payload").asBoolean();
+    } catch (Failure failure) {
+      throw new CannotStart(failure.getMessage());
+    }
   }
 
   /** An executor that others cannot reach would otherwise start well, and stall their fetches. */
@@ -105,7 +122,9 @@ final class Executor implements ExecutorPlugin {
 
   @Override
   public void onTaskStart() {
-    stageOf(TaskContext.get());
+    if (connections != null) {
+      stageOf(TaskContext.get());
+    }
   }
 
   Stage stageOf(TaskContext task) {

@@ -22,19 +22,25 @@ final class Internals {
   private final Field bootstraps;
   private final Field readersTask;
 
-  Internals(String version) {
-    if (!version.matches("(3\\.5|4\\.[0-3])\\..*")) {
-      throw unsupported(version, "this jar is for 3.5 and for 4.0 to 4.3");
+  /** A Spark that is newer than this jar is taken if it still has all that the jar uses. */
+  Internals(String version) throws Unfit {
+    if (version.matches("([0-2]|3\\.[0-4])\\..*")) {
+      throw new CannotStart(
+          "Spark " + version + " is not supported: use 3.5 or later, or remove the plugin from spark.plugins");
     }
     try {
+      if (!version.matches("(3\\.5|4\\.[0-3])\\..*")) {
+        Linkage.check(Driver.class, Executor.class);
+        Linkage.checkOverrides(ScheduledClient.class);
+      }
       client = field(BlockManager.class, "blockStoreClient");
       factory = field(BlockStoreClient.class, "clientFactory");
       conf = field(BlockStoreClient.class, "transportConf");
       appId = field(BlockStoreClient.class, "appId");
       bootstraps = field(TransportClientFactory.class, "clientBootstraps");
       readersTask = fieldOfType(ShuffleBlockFetcherIterator.class, TaskContext.class);
-    } catch (NoSuchFieldException e) {
-      throw unsupported(version, "this build has no field " + e.getMessage());
+    } catch (ReflectiveOperationException | LinkageError e) {
+      throw new Unfit("this jar does not fit Spark " + version + " (" + e + ")");
     }
   }
 
@@ -130,14 +136,5 @@ final class Internals {
     } catch (IllegalAccessException e) {
       throw new CannotStart("this JVM forbids replacing " + field + ": " + e.getMessage());
     }
-  }
-
-  private static CannotStart unsupported(String version, String why) {
-    return new CannotStart(
-        "Spark "
-            + version
-            + " is not supported ("
-            + why
-            + "): remove the plugin from spark.plugins");
   }
 }

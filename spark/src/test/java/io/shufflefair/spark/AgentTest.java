@@ -12,6 +12,8 @@ import java.io.InputStreamReader;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class AgentTest {
@@ -38,6 +40,33 @@ class AgentTest {
     } finally {
       stranger.destroy();
     }
+  }
+
+  /** A call to an agent that has stopped must be known as unsent, or a registration would wait for a leader. */
+  @Test
+  void keepsItsConnectionUntilTheAgentStops() throws IOException, Failure {
+    Set<InetSocketAddress> callers = ConcurrentHashMap.newKeySet();
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          callers.add(call.getRemoteAddress());
+          call.getResponseHeaders().add("Shufflefair-Protocol", Agent.PROTOCOLS);
+          call.sendResponseHeaders(200, 2);
+          call.getResponseBody().write(new byte[] {'{', '}'});
+          call.close();
+        });
+    server.start();
+    Agent agent = new Agent("127.0.0.1:" + server.getAddress().getPort(), () -> "token");
+    try {
+      for (int i = 0; i < 5; i++) {
+        agent.hello();
+      }
+    } finally {
+      server.stop(0);
+    }
+    assertEquals(1, callers.size());
+    assertTrue(assertThrows(Failure.class, agent::hello).unsent);
   }
 
   /** Such an agent greets a driver, and then refuses each executor that the driver starts. */
