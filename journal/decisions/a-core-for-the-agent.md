@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current
+Status: current, but [only on crowded cores](real-time-only-on-crowded-cores.md)
 
 All figures are emulated, on a virtual machine of 32 cores (AMD EPYC), at `--scale 250`. Cells list three runs, with and without the priority in turn.
 

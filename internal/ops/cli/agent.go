@@ -39,7 +39,7 @@ Without a coordinator it goes on at the floor.`,
 	// This keeps the ports full while jobs use every core. It is off because it takes a privilege, and because the budgets of
 	// several agents on one machine add up. The files in deploy/ turn it on, and so should any host that runs one agent.
 	// See journal/decisions/a-core-for-the-agent.md.
-	realTime := cmd.Flags().Bool("real-time", false, "go ahead of other programs, for up to half of the cores; needs CAP_SYS_NICE or RLIMIT_RTPRIO")
+	realTime := cmd.Flags().Bool("real-time", false, "go ahead of other programs while all cores are busy, for up to half of them; needs CAP_SYS_NICE or RLIMIT_RTPRIO")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Logger, err = daemon.logger(cmd)
 		if err != nil {

@@ -16,7 +16,7 @@ func (e *examination) judgePriority(status priority.Status) {
 	const check, risk = "priority", "its ports will stand idle while jobs keep all cores busy"
 	switch {
 	case status.RealTime:
-		e.addFinding(check, OK, "the agent runs in real time, and has overdrawn its budget of processor time %d times", status.Demotions)
+		e.addFinding(check, OK, "the agent runs in real time whenever the cores are crowded, and has overdrawn its budget of processor time %d times", status.Demotions)
 	case status.Refusal != "":
 		e.addFinding(check, Warning, "%s, so %s: grant CAP_SYS_NICE or LimitRTPRIO=1, as the files in deploy/ do, and see that its cgroup has real-time runtime", status.Refusal, risk)
 	default:

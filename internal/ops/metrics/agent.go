@@ -70,7 +70,7 @@ func followShares(ctx context.Context, a *agent.Agent, latest *atomic.Pointer[su
 }
 
 func (s scrape) priority(p priority.Status) {
-	s.gauge("agent_real_time", "Whether the agent runs in a real-time class while it keeps to its budget of processor time.", flag(p.RealTime))
+	s.gauge("agent_real_time", "Whether the agent runs in a real-time class on crowded cores, while it keeps to its budget of processor time.", flag(p.RealTime))
 	s.counter("agent_real_time_demotions_total", "Times that it has overdrawn that budget, and run as an ordinary process for a while.", float64(p.Demotions))
 }
 

@@ -1,8 +1,10 @@
 package priority
 
 import (
+	"bufio"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 var attributes = [...]unix.SchedAttr{
 	ordinary: {Policy: unix.SCHED_NORMAL},
 	favoured: {Policy: unix.SCHED_NORMAL, Nice: -10},
+	eager:    {Policy: unix.SCHED_NORMAL, Nice: -10, Runtime: uint64(shortSlice)},
 	realTime: {Policy: unix.SCHED_RR, Priority: 1},
 }
 
@@ -71,4 +74,25 @@ func forEachThread(change func(id int) error) error {
 		}
 	}
 	return nil
+}
+
+// idleTime returns for how long the cores that this thread may use have been idle, together, and how many they are.
+func idleTime() (idle time.Duration, cores int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // It is then empty.
+	file, err := os.Open("/proc/stat")
+	if err != nil {
+		return 0, 0
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan() && strings.HasPrefix(lines.Text(), "cpu"); { // Longer lines follow.
+		const idleColumn, diskColumn, tick = 4, 5, 10 * time.Millisecond
+		fields := strings.Fields(lines.Text())
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(core) && len(fields) > diskColumn {
+			resting, _ := strconv.ParseInt(fields[idleColumn], 10, 64) // The kernel writes them.
+			waiting, _ := strconv.ParseInt(fields[diskColumn], 10, 64)
+			idle, cores = idle+time.Duration(resting+waiting)*tick, cores+1
+		}
+	}
+	return idle, cores
 }

@@ -7,10 +7,13 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 func allThreadsHave(policy uint32) bool {
@@ -32,7 +35,7 @@ func TestABusyProcessLeavesRealTimeUntilItRests(t *testing.T) {
 	defer governing.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	governing.Go(func() { govern(ctx, budget{cores: 0.1}) })
+	governing.Go(func() { govern(ctx, budget{cores: 0.1}, func(time.Time, time.Duration) bool { return true }) })
 	for !allThreadsHave(unix.SCHED_NORMAL) && ctx.Err() == nil {
 		runtime.Gosched()
 	}
@@ -41,6 +44,34 @@ func TestABusyProcessLeavesRealTimeUntilItRests(t *testing.T) {
 	}
 	if ctx.Err() != nil || Current().Demotions == 0 {
 		t.Errorf("it was demoted %d times: %v", Current().Demotions, ctx.Err())
+	}
+}
+
+func TestAProcessIsInRealTimeOnlyOnCrowdedCores(t *testing.T) {
+	if err := setClass(realTime); err != nil {
+		t.Skip("this user may not run in real time:", err)
+	}
+	var governing sync.WaitGroup
+	defer governing.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var crowded atomic.Bool
+	governing.Go(func() {
+		govern(ctx, budget{cores: 1000}, func(time.Time, time.Duration) bool { return crowded.Load() })
+	})
+	for _, want := range []uint32{unix.SCHED_NORMAL, unix.SCHED_RR, unix.SCHED_NORMAL} {
+		crowded.Store(want == unix.SCHED_RR)
+		for !allThreadsHave(want) && clock.Pause(ctx, period/10) {
+		}
+	}
+	if own, _ := unix.SchedGetAttr(0, 0); ctx.Err() != nil || own.Nice != -10 {
+		t.Errorf("its class is %+v: %v", own, ctx.Err())
+	}
+}
+
+func TestIdleTimeIsOfTheCoresThatTheProcessMayUse(t *testing.T) {
+	if idle, cores := idleTime(); idle <= 0 || cores != runtime.NumCPU() {
+		t.Errorf("%d of %d cores have been idle for %v", cores, runtime.NumCPU(), idle)
 	}
 }
 

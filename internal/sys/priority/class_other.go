@@ -9,6 +9,8 @@ import (
 
 func setClass(class) error { return errors.ErrUnsupported }
 
+func idleTime() (time.Duration, int) { return 0, 0 }
+
 // IsUnchosen is false here, where nothing can be chosen.
 func IsUnchosen() bool { return false }
 

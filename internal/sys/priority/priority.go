@@ -1,9 +1,12 @@
 // Package priority gets a daemon a core when it needs one, on a host whose jobs keep all cores busy.
 //
-// An agent sleeps and wakes thousands of times a second. In Linux's ordinary class each wake-up may wait out another
-// program's time slice, whatever its nice value, and the port stands idle meanwhile. So an agent runs in a real-time class for
-// as long as it keeps to a budget. Beyond that it is an ordinary process, which cannot starve its host.
-// See journal/decisions/a-core-for-the-agent.md.
+// An agent sleeps and wakes thousands of times a second. If all cores are busy, each wake-up in Linux's ordinary class may wait
+// out another program's time slice, and the port stands idle meanwhile. A real-time thread never waits. But it does not look
+// for an idle core either: it takes the one that it last had, often from the very job that it serves.
+//
+// So an agent runs in real time only while the cores are crowded, and only for as long as it keeps to a budget. Beyond that it
+// is an ordinary process, which cannot starve its host.
+// See journal/decisions/a-core-for-the-agent.md and journal/decisions/real-time-only-on-crowded-cores.md.
 package priority
 
 import (
@@ -23,6 +26,7 @@ type class int
 const (
 	ordinary class = iota
 	favoured       // This is the ordinary class with a nice value of -10.
+	eager          // This is favoured, with the short time slices of WakeFirst.
 	realTime       // This is the lowest real-time priority, below the kernel's own threads.
 )
 
@@ -31,7 +35,7 @@ func Favour() error { return setClass(favoured) }
 
 // A Status says what has come of RealTime.
 type Status struct {
-	RealTime  bool   `json:"real_time"`           // The process runs in real time while it keeps to its budget.
+	RealTime  bool   `json:"real_time"`           // The process runs in real time on crowded cores, while it keeps to its budget.
 	Refusal   string `json:"refusal,omitempty"`   // It has asked for that, and this is why it does not.
 	Demotions uint64 `json:"demotions,omitempty"` // It has overdrawn its budget so many times.
 }
@@ -51,8 +55,8 @@ func update(change func(*Status)) Status {
 	return process.status
 }
 
-// RealTime runs this process in real time, within a budget, until ctx ends. Where that is refused it tries Favour, and returns
-// the refusal. Otherwise it sets GOMAXPROCS to threads, unless that is 0.
+// RealTime runs this process in real time at first and whenever the cores are crowded, within a budget, until ctx ends. Where
+// that is refused it tries Favour, and returns the refusal. Otherwise it sets GOMAXPROCS to threads, unless that is 0.
 func RealTime(ctx context.Context, threads int) error {
 	if err := setClass(realTime); err != nil {
 		_ = Favour() // This is only better than nothing.
@@ -62,19 +66,22 @@ func RealTime(ctx context.Context, threads int) error {
 	}
 	update(func(s *Status) { s.RealTime = true })
 	runtime.GOMAXPROCS(threads)
-	go govern(ctx, budgetFor(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+	go govern(ctx, budgetFor(runtime.NumCPU(), runtime.GOMAXPROCS(0)), new(gauge).isCrowded)
 	return nil
 }
 
-// period is how often the budget is checked.
+// period is how often the budget and the cores are checked.
 const period = 100 * time.Millisecond
 
-func govern(ctx context.Context, b budget) {
+func govern(ctx context.Context, b budget, isCrowded func(now time.Time, used time.Duration) bool) {
 	defer setClass(ordinary)
 	current := realTime
 	for at, used := time.Now(), processorTime(); clock.Pause(ctx, period); {
 		now, total := time.Now(), processorTime()
 		wanted := b.spend(total-used, now.Sub(at))
+		if !isCrowded(now, total-used) && wanted == realTime {
+			wanted = eager
+		}
 		at, used = now, total
 		if wanted == current || setClass(wanted) != nil { // The next period tries again.
 			continue

@@ -36,3 +36,20 @@ func TestAProcessThatKeepsToItsBudgetStaysInRealTime(t *testing.T) {
 		t.Errorf("it got %.2f of the 4 cores that it wants", got)
 	}
 }
+
+func TestAGaugeFollowsTheCoresButNoShortBurst(t *testing.T) {
+	for _, cores := range []int{2, 128} {
+		g, now, idle := new(gauge), time.Now(), time.Hour
+		after := func(periods int, idlePart float64) (hasRoom bool) {
+			for range periods {
+				now, idle = now.Add(period), idle+time.Duration(idlePart*float64(cores)*float64(period))
+				g.note(now, idle, cores)
+			}
+			return g.hasRoom()
+		}
+		got := [...]bool{after(1, 1), after(10, 0.5), after(2, 0), after(2, 0), after(100, 0.02), after(2, 0.5)}
+		if want := [...]bool{false, true, true, false, false, true}; got != want {
+			t.Errorf("%d cores had room: %v, want %v", cores, got, want)
+		}
+	}
+}
