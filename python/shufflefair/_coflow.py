@@ -56,6 +56,7 @@ class Client:
         name: str | None = None,
         *,
         job: str | None = None,
+        urgency: Literal["urgent", "normal", "background"] = "normal",
         timeout: float | None = None,
         provisional: bool = False,
         until: Literal["complete", "delivered"] = "complete",
@@ -65,6 +66,7 @@ class Client:
         If the block raises or one of its connections breaks, the coflow is cancelled.
         `timeout` bounds the wait for admission and the wait at the end, each in seconds. Cancelling may take one more.
         `job` names what recurs, such as "daily-etl/stage-3", so that what its earlier runs sent counts.
+        `urgency` orders the coflow among the large ones of its own tenant.
 
         With no name, the agent on this host admits the coflow by itself, at once and even with no coordinator.
         `provisional` allows that for a name too, which must then be new and not shared.
@@ -83,6 +85,8 @@ class Client:
         registration = {"name": name, "caller": caller, "provisional": provisional}
         if job:
             registration["job"] = job
+        if urgency != "normal":
+            registration["urgency"] = urgency
         admitted = self._register(registration, timeout)
         coflow = Coflow(self, name, admitted["id"], admitted["ticket"], caller)
         if unasked and admitted.get("provisional"):

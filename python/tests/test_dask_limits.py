@@ -71,7 +71,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
                 raise Error("no_coordinator", "an outage")
             return {"id": 1, "ticket": "own"}
 
-        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "")
+        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "", "normal")
         self.assertIn("kept_alive_ms=600000", await calls.get())
         for _ in range(3):
             self.assertEqual(await asyncio.wait_for(calls.get(), 30), "/v1/wait?keep_alive=true")
@@ -137,7 +137,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
             tried.append(request["ticket"])
             raise Error("coflow_closed", "it has ended")
 
-        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "")
+        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "", "normal")
         while len(looks) < 2:
             await asyncio.sleep(0.01)
         worker = mock.Mock()
@@ -166,7 +166,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
                 raise Error("coflow_closed", "register under a new name")
             return {"id": 1, "ticket": "own"}
 
-        self.assertEqual(await _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "").ticket(lambda: False, False), "own")
+        self.assertEqual(await _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "", "normal").ticket(lambda: False, False), "own")
 
     async def test_a_tunnel_that_closes_before_tls_starts_counts_as_reset(self):
         """EE4."""

@@ -60,7 +60,7 @@ var meanings = map[string]string{
 	"in_place.pod_tenants":     "The tenant for each such name that is not a tenant's own. A service account is written `NAMESPACE/ACCOUNT`.",
 	"in_place.unclaimed_ports": "The TCP ports on which connections are scheduled even if no program claims them.",
 	"in_place.cgroups":         "The tenant of the unclaimed connections of each cgroup and those below it, by a path or pattern in cgroup v2. The longest wins, and goes before `users`.",
-	"in_place.users":           "The tenant of each Unix user's unclaimed connections, by the user's name or number.",
+	"in_place.users":           "The tenant of each Unix user's unclaimed connections, by the user's name or number. Here and in the other maps, a tenant may have an urgency, as in `etl:background`.",
 	"in_place.default_tenant":  "The tenant of all other users' unclaimed connections.",
 
 	"coordinators":                "There is one entry for each coordinator.",

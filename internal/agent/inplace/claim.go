@@ -33,7 +33,8 @@ var errReadsHidden = errors.New("a layer above its TCP, such as Multipath or the
 type membership struct {
 	Ticket string `json:",omitempty"`
 	coflow.Source
-	Weight float64 `json:",omitempty"`
+	Weight  float64        `json:",omitempty"`
+	Urgency coflow.Urgency `json:",omitempty"`
 	// Reserved says that the claim covers the connection's whole life. Whatever aborts it resets the connection.
 	Reserved bool `json:",omitempty"`
 }
@@ -284,7 +285,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	s.index(cl)
 	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {
-		s.locked.Core().Coflows.NameSource(s.locked.Now(), ticket, t.Source)
+		s.locked.Core().Coflows.NameSource(s.locked.Now(), ticket, t.Source, t.Urgency)
 	}
 	cl.counted = s.locked.Core().Connections.Open(s.locked.Now(), ticket)
 	cl.beganAt = s.locked.Now()

@@ -13,7 +13,7 @@ import (
 
 // An owner is whose a connection is, as far as the host that opened it can tell.
 type owner struct {
-	Tenant string
+	Tenant string // perhaps with an urgency; see config.CutUrgency
 	// Application is for people to read. It must be the same on all hosts of a job, whose traffic it makes one source.
 	Application string
 }

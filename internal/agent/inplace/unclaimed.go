@@ -139,16 +139,18 @@ func (s *Service) releases(peer coflow.Host) bool {
 // inferMembership gives a connection to the default tenant if its owner's is not known.
 func (c *connection) inferMembership() membership {
 	s, o := c.service, c.owner()
-	tenant, known := s.locked.Tenant(o.Tenant)
+	name, urgency, _ := config.CutUrgency(o.Tenant) // The configuration has checked all that have one.
+	tenant, known := s.locked.Tenant(name)
 	if !known {
-		tenant, known = s.locked.Tenant(s.node.InPlace.DefaultTenant)
+		name, urgency, _ = config.CutUrgency(s.node.InPlace.DefaultTenant)
+		tenant, known = s.locked.Tenant(name)
 	}
 	if !known {
 		tenant = noTenant
 	}
 	application := strings.ToValidUTF8(o.Application[max(len(o.Application)-coflow.MaxApplication, 0):], "")
 	ports := s.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String()
-	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight}
+	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight, Urgency: urgency}
 }
 
 // followTenant ends the agent's claim if its tenant has been removed, if the connection now belongs to another source, or if

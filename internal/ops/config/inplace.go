@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // The defaults of InPlace.
@@ -59,10 +61,27 @@ func (p InPlace) PinsOf(host string) string { return filepath.Join(cmp.Or(p.Pins
 // Probe is ProbePort or its default.
 func (p InPlace) Probe() uint16 { return cmp.Or(p.ProbePort, DefaultProbePort) }
 
+// CutUrgency reads what a user, a cgroup or a pod maps to: a tenant, perhaps with an urgency, as in "etl:background".
+func CutUrgency(owner string) (tenant string, _ coflow.Urgency, _ error) {
+	tenant, name, _ := strings.Cut(owner, ":")
+	urgency, err := coflow.ParseUrgency(name)
+	if err != nil {
+		return tenant, urgency, fmt.Errorf("%q has an %w", owner, err)
+	}
+	return tenant, urgency, nil
+}
+
 func (p InPlace) check(tunnelPorts Ports) error {
 	for pattern := range p.Cgroups {
 		if _, err := filepath.Match(pattern, ""); err != nil || !filepath.IsAbs(pattern) || filepath.Clean(pattern) != pattern {
 			return fmt.Errorf("cgroups has %q: give a path as in /proc/self/cgroup, or a pattern such as \"/system.slice/trino*\"", pattern)
+		}
+	}
+	for _, owners := range []map[string]string{p.Cgroups, p.Users, p.PodTenants, {"": p.DefaultTenant}} {
+		for _, owner := range owners {
+			if _, _, err := CutUrgency(owner); err != nil {
+				return err
+			}
 		}
 	}
 	_, badPattern := filepath.Match(p.Pods, "")

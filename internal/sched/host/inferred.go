@@ -75,9 +75,13 @@ func (cs *Coflows) reviewInferred(now coflow.Time, c *hostCoflow) {
 	}
 }
 
-// NameSource says whose an inferred coflow's ticket is, so that the leader can show its bursts.
-func (cs *Coflows) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source) {
-	cs.forTicket(now, t).source = s
+// NameSource says whose an inferred coflow's ticket is, so that the leader can show its bursts, and how urgent that is.
+func (cs *Coflows) NameSource(now coflow.Time, t coflow.Ticket, s coflow.Source, urgency coflow.Urgency) {
+	c := cs.forTicket(now, t)
+	c.source = s
+	for side, g := range cs.gates {
+		g.SetUrgency(&c.ports[side].gated, urgency)
+	}
 }
 
 func (cs *Coflows) takeBursts(running bool) []wire.Burst {

@@ -38,12 +38,12 @@ SIBLING_PATIENCE = 5.0
 class Run:
     """One attempt at a shuffle, and its coflow."""
 
-    def __init__(self, client: Client, run_id: int, name: str, job: str) -> None:
+    def __init__(self, client: Client, run_id: int, name: str, job: str, urgency: str) -> None:
         self.id = run_id
         self._client = client
         self._name = name
         self._later_names = (f"{name}+{n}" for n in itertools.count(1))
-        self._registration = {"job": job, "idle_ms": IDLE_MS, "provisional": True}
+        self._registration = {"job": job, "urgency": urgency, "idle_ms": IDLE_MS, "provisional": True}
         self._admission = self._register()
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
         self._ending: asyncio.Future[Error | None] | None = None
@@ -165,6 +165,9 @@ class Coflows(SchedulerPlugin):
         self._numbers: dict[str, int] = {}  # by the shuffle's ID
         if len(self._job.encode()) > 200 or not self._job.isprintable():
             raise Error("bad_request", "SHUFFLEFAIR_JOB must be printable text of at most 200 bytes")
+        self._urgency = os.environ.get("SHUFFLEFAIR_URGENCY") or "normal"
+        if self._urgency not in ("urgent", "normal", "background"):
+            raise Error("bad_request", "SHUFFLEFAIR_URGENCY must be urgent, normal or background")
 
     async def start(self, scheduler: Scheduler) -> None:
         """Stops the scheduler for a missing agent or a wrong token, and has the agent fetch a quota."""
@@ -183,7 +186,7 @@ class Coflows(SchedulerPlugin):
         if run is None or run.id != run_id:
             self._end(shuffle_id, "restarted")
             name = f"dask/{self._scheduler.id[-12:]}/{shuffle_id}.{run_id}"
-            run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id))
+            run = self._runs[shuffle_id] = Run(self._client, run_id, name, self._job_of(shuffle_id), self._urgency)
         return await run.ticket(lambda: any(other.holds_a_place for other in self._runs.values()), refused)
 
     async def _barrier(self, id: str, run_id: int, consistent: bool) -> None:

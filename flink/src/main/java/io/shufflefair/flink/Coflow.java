@@ -25,6 +25,7 @@ final class Coflow implements Runnable {
   private final Agent agent;
   private final String exchange;
   private final String job;
+  private final String urgency;
   private final Consumer<String> cancelJob;
   private final CountDownLatch jobOver = new CountDownLatch(1);
   private final CountDownLatch registrationOver = new CountDownLatch(1);
@@ -33,9 +34,10 @@ final class Coflow implements Runnable {
   private volatile JsonNode id; // null until it is admitted
   private boolean sent; // An agent that has restarted would take a provisional repeat for a new call.
 
-  Coflow(Agent agent, String exchange, String job, Consumer<String> cancelJob) {
+  Coflow(Agent agent, String exchange, String job, String urgency, Consumer<String> cancelJob) {
     this.agent = agent;
     this.job = job;
+    this.urgency = urgency;
     this.cancelJob = cancelJob;
     this.exchange = exchange;
     takeNewName();
@@ -80,7 +82,7 @@ final class Coflow implements Runnable {
     String logged = "";
     for (long pauseMs = 0; !jobOver.await(pauseMs, TimeUnit.MILLISECONDS); pauseMs = Math.min(2 * pauseMs + 10, LONGEST_PAUSE_MS)) {
       try {
-        JsonNode admitted = agent.call("/v1/register", Map.of("name", name, "job", job, "idle_ms", IDLE_MS, "provisional", !sent));
+        JsonNode admitted = agent.call("/v1/register", Map.of("name", name, "job", job, "urgency", urgency, "idle_ms", IDLE_MS, "provisional", !sent));
         id = admitted.get("id");
         publish(Optional.of(admitted.get("ticket").asText()));
         return;

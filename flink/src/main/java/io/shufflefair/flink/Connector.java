@@ -34,6 +34,7 @@ public final class Connector
     implements ShuffleServiceFactory<NettyShuffleDescriptor, ResultPartition, SingleInputGate>, JobStatusChangedListenerFactory {
   static final ConfigOption<String> AGENT = ConfigOptions.key("shufflefair.agent").stringType().defaultValue("127.0.0.1:7404");
   static final ConfigOption<String> TOKEN_FILE = ConfigOptions.key("shufflefair.token-file").stringType().noDefaultValue();
+  static final ConfigOption<String> URGENCY = ConfigOptions.key("shufflefair.urgency").stringType().defaultValue("normal");
 
   @Override
   public NettyShuffleMaster createShuffleMaster(ShuffleMasterContext context) {
@@ -47,6 +48,9 @@ public final class Connector
     }
     if (settings.get(BatchExecutionOptions.JOB_RECOVERY_ENABLED)) { // A recovered partition would carry a cancelled coflow's ticket.
       throw new IllegalConfigurationException("shufflefair: turn off " + BatchExecutionOptions.JOB_RECOVERY_ENABLED.key());
+    }
+    if (!settings.get(URGENCY).matches("urgent|normal|background")) {
+      throw new IllegalConfigurationException("shufflefair: set " + URGENCY.key() + " to urgent, normal or background");
     }
     Agent agent = agent(settings, Path.of(settings.get(TOKEN_FILE)));
     return new Master(context, agent, greet(agent));

@@ -44,6 +44,7 @@ final class Master extends NettyShuffleMaster {
   }
 
   private final Agent agent;
+  private final String urgency;
   private final ExecutorService calls = Executors.newCachedThreadPool(new ExecutorThreadFactory("shufflefair"));
 
   /** For partitions that cannot wait for their coflow. With no ticket at all, they would be neither scheduled nor encrypted. */
@@ -55,6 +56,7 @@ final class Master extends NettyShuffleMaster {
     super(context);
     standingTicket = hello.get("standing_ticket").asText();
     this.agent = agent;
+    urgency = context.getConfiguration().get(Connector.URGENCY);
   }
 
   static void statusChanged(JobID id, String name, JobStatus status) {
@@ -94,7 +96,7 @@ final class Master extends NettyShuffleMaster {
   }
 
   private Coflow begin(JobID id, Job job, IntermediateDataSetID exchange, String recurring) {
-    Coflow coflow = new Coflow(agent, "flink/" + id + "/" + exchange, recurring, why -> cancel(id, job, why));
+    Coflow coflow = new Coflow(agent, "flink/" + id + "/" + exchange, recurring, urgency, why -> cancel(id, job, why));
     calls.execute(coflow);
     return coflow;
   }

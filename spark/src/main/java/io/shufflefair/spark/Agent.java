@@ -67,13 +67,15 @@ class Agent {
    * Returns the coflow's id and ticket. It is safe to repeat. For a name that {@code isNew}, the
    * agent may answer by itself, and says so with {@code provisional}.
    */
-  JsonNode register(String name, String job, String continues, long idleMs, boolean isNew)
+  JsonNode register(
+      String name, String job, String urgency, String continues, long idleMs, boolean isNew)
       throws Failure {
     return call(
         "/v1/register",
         JSON.createObjectNode()
             .put("name", name)
             .put("job", job)
+            .put("urgency", urgency)
             .put("continues", continues)
             .put("idle_ms", idleMs)
             .put("provisional", isNew));

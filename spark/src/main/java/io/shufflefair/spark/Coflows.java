@@ -47,6 +47,7 @@ final class Coflows {
   private final Clock clock;
   private final Function<Origin, String> prefix;
   private final String application; // names the jobs of its stages, unless it is empty
+  private final String urgency; // of the stages whose jobs do not say
   private final BiConsumer<Integer, String> cancelStage;
   private final Map<String, Coflow> open = new HashMap<>(); // by stage attempt
   private final Set<Coflow> unsealed = new LinkedHashSet<>(); // closed, and owed their end
@@ -69,6 +70,7 @@ final class Coflows {
     String attempt;
     String name;
     String job;
+    String urgency;
     String continues;
     long lent; // so many copies of its ticket have not been given back
     long id; // 0 until it is admitted
@@ -87,11 +89,13 @@ final class Coflows {
       Clock clock,
       Function<Origin, String> prefix,
       String application,
+      String urgency,
       BiConsumer<Integer, String> cancelStage) {
     this.tenants = tenants;
     this.clock = clock;
     this.prefix = prefix;
     this.application = application;
+    this.urgency = urgency;
     this.cancelStage = cancelStage;
     clock.every(RETRY_MS, this::sweep);
     clock.every(WATCH_MS, this::watchAll);
@@ -221,6 +225,11 @@ final class Coflows {
   private Coflow begin(int stage, String attempt, Origin origin) throws Failure {
     Coflow coflow = new Coflow();
     coflow.tenant = tenants.named(origin.tenant);
+    coflow.urgency = origin.urgency.isEmpty() ? urgency : origin.urgency;
+    String problem = Settings.problemOfUrgency(coflow.urgency);
+    if (problem != null) {
+      throw new Failure(Failure.Reason.BAD_REQUEST, problem);
+    }
     int earlier = successors.merge(attempt, 1, Integer::sum) - 1;
     coflow.stage = stage;
     coflow.attempt = attempt;
@@ -237,7 +246,8 @@ final class Coflows {
   }
 
   private static JsonNode ask(Coflow coflow, boolean isNew) throws Failure {
-    return coflow.tenant.agent.register(coflow.name, coflow.job, coflow.continues, IDLE_MS, isNew);
+    return coflow.tenant.agent.register(
+        coflow.name, coflow.job, coflow.urgency, coflow.continues, IDLE_MS, isNew);
   }
 
   private void register(Coflow coflow, boolean isNew) {

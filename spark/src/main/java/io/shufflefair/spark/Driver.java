@@ -98,7 +98,12 @@ final class Driver implements DriverPlugin {
     own.setStandingTicket(hello.path("standing_ticket").textValue());
     Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
     String application = plain(conf.get(Settings.JOB, spark.appName()), 200);
-    coflows = new Coflows(tenants, clock, this::describe, application, this::cancel);
+    String urgency = conf.get(Settings.URGENCY, "");
+    String problem = Settings.problemOfUrgency(urgency);
+    if (problem != null) {
+      throw new CannotStart(problem);
+    }
+    coflows = new Coflows(tenants, clock, this::describe, application, urgency, this::cancel);
     // Spark drops events when it is busy. A coflow then ends later, on the executors' word.
     spark.addSparkListener(
         new SparkListener() {

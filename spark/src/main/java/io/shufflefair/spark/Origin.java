@@ -12,11 +12,13 @@ final class Origin {
 
   final String user;
   final String query;
+  final String urgency;
 
   Origin(String[] words) {
     tenant = words[0];
     user = words[1];
     query = words[2];
+    urgency = words[3];
   }
 
   static Origin of(UnaryOperator<String> property) {
@@ -24,13 +26,14 @@ final class Origin {
         new String[] {
           first(property, Settings.TENANT),
           first(property, Settings.USER, "kyuubi.session.user"),
-          first(property, "spark.sql.execution.id")
+          first(property, "spark.sql.execution.id"),
+          first(property, Settings.URGENCY)
         });
   }
 
   /** Returns what the constructor takes, for a message to the driver. */
   String[] words() {
-    return new String[] {tenant, user, query};
+    return new String[] {tenant, user, query, urgency};
   }
 
   private static String first(UnaryOperator<String> property, String... keys) {

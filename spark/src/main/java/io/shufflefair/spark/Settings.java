@@ -25,6 +25,7 @@ final class Settings {
   static final String TENANT = "spark.shufflefair.tenant";
   static final String USER = "spark.shufflefair.user";
   static final String JOB = "spark.shufflefair.job";
+  static final String URGENCY = "spark.shufflefair.urgency";
   static final String WHEN_UNAVAILABLE = "spark.shufflefair.whenUnavailable";
   static final String MAX_WAIT = "spark.shufflefair.maxWait";
 
@@ -46,6 +47,14 @@ final class Settings {
     } catch (IllegalArgumentException e) {
       throw new CannotStart(WHEN_UNAVAILABLE + " is '" + choice + "': use wait, direct or fail");
     }
+  }
+
+  /** Returns what is wrong with an urgency, or null. An empty one is normal. */
+  static String problemOfUrgency(String urgency) {
+    if (urgency.matches("|urgent|normal|background")) {
+      return null;
+    }
+    return URGENCY + " is '" + urgency + "': use urgent, normal or background";
   }
 
   /** The token itself is no setting, since Spark hands every setting to every executor. */

@@ -18,6 +18,7 @@ final class Tenants {
 
   private static final long TICK_MS = 5_000;
   private static final String SUFFIX = ".token";
+  private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]*";
 
   private final Tenant own;
   private final Path directory;
@@ -66,11 +67,20 @@ final class Tenants {
 
   /** A tenant's first stage may come in an outage, when it is too late to get a quota. */
   private void meetAll() {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+    meetAll(directory, "");
+  }
+
+  /** A team's token is in a directory that is named after its department. */
+  private void meetAll(Path in, String department) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(in)) {
       for (Path file : files) {
-        String name = file.getFileName().toString();
+        String name = department + file.getFileName();
         try {
-          named(name.substring(0, name.length() - SUFFIX.length()));
+          if (name.endsWith(SUFFIX)) {
+            named(name.substring(0, name.length() - SUFFIX.length()));
+          } else if (department.isEmpty() && name.matches(NAME) && Files.isDirectory(file)) {
+            meetAll(file, name + "/");
+          }
         } catch (Failure toldToItsFirstStage) {
           // The other tenants are not affected.
         }
@@ -85,7 +95,7 @@ final class Tenants {
     if (name.isEmpty()) {
       return own;
     }
-    if (directory == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+    if (directory == null || !name.matches(NAME + "(/" + NAME + ")?")) {
       throw unknown(name, "set " + Settings.TOKEN_DIR + " for the driver, and give a plain name");
     }
     Supplier<String> token;

@@ -42,6 +42,7 @@ class CoflowsTest {
           clock,
           origin -> "spark/my-app/7/",
           "my-app",
+          "background",
           (stage, why) -> cancelledStages.add(stage + ": " + why));
 
   /** Its tickets read "NAME after EARLIER". */
@@ -56,6 +57,7 @@ class CoflowsTest {
     final BlockingQueue<String> cancelled = new LinkedBlockingQueue<>();
     volatile boolean received; // likewise
     volatile String lastJob;
+    volatile String lastUrgency;
     volatile boolean cancelsAtSeal;
 
     Registry() {
@@ -63,8 +65,10 @@ class CoflowsTest {
     }
 
     @Override
-    JsonNode register(String name, String job, String continues, long idleMs, boolean isNew)
+    JsonNode register(
+        String name, String job, String urgency, String continues, long idleMs, boolean isNew)
         throws Failure {
+      lastUrgency = urgency;
       if (isNew && held.containsKey(name)) {
         held.get(name).join();
       }
@@ -144,6 +148,21 @@ class CoflowsTest {
   void aStageNamesItsJobWithNothingThatChangesFromRunToRun() throws Exception {
     ticket(3, 1, null);
     assertEquals("spark/my-app/stage-3", registry.lastJob);
+  }
+
+  private static Origin withUrgency(String urgency) {
+    return Origin.of(key -> key.equals(Settings.URGENCY) ? urgency : null);
+  }
+
+  @Test
+  void aStageHasItsJobsUrgencyOrElseTheApplications() throws Exception {
+    ticket(3, 0, null);
+    assertEquals("background", registry.lastUrgency);
+    coflows.expect(4, 0, withUrgency("urgent"));
+    ticket(4, 0, null);
+    assertEquals("urgent", registry.lastUrgency);
+    Failure refusal = assertThrows(Failure.class, () -> coflows.ticket(5, 0, withUrgency("now"), null));
+    assertEquals(Reason.BAD_REQUEST, refusal.reason);
   }
 
   @Test
