@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A TokenHash is the SHA-256 of a bearer token. The tokens themselves are stored nowhere.
@@ -191,6 +192,7 @@ func (s *Setup) cluster() plan.Cluster {
 		Revision: s.Revision,
 		Settings: s.Settings,
 		Idle:     s.Enforced().IdleFor,
+		Tenants:  policy.NewTenants(s.TenantEntries()),
 		Weights:  make(map[coflow.Tenant]float64, len(s.Tenants)),
 		Hosts:    make(map[coflow.Host]coflow.Rate, len(s.Hosts)),
 		Modes:    map[coflow.Host]coflow.Mode{},

@@ -1,7 +1,7 @@
 package audit
 
 // A minimum is checked as tenant_share is, with another share on each port: the tenant's own minimum, and its part by weight of what
-// all the teams' leave of its department's. It is not owed on a host that may have no lease, nor across an uplink.
+// all the teams' leave of its department's. It is not owed while a host that deals the port may have no lease.
 // A tenant with a cap is owed no more than that, under either promise.
 
 import (
@@ -83,14 +83,15 @@ func (m *merge) minimumPromise(department string) promise {
 	}
 }
 
-// whileLeased follows a rate that depends on a host's port's capacity, and is 0 while the host may be at the floor.
+// whileLeased follows a rate that depends on a port's capacity, and is 0 while one of its hosts may be at the floor.
 func (m *merge) whileLeased(port int, rate func(capacity coflow.Rate) coflow.Rate) timeline {
-	if m.rackOf(port) >= 0 {
-		return nothing
-	}
 	hosts, capacity := m.capacityOf(port)
+	var outages []span
+	for _, h := range hosts {
+		outages = append(outages, m.outOfContact(&flow{src: h, dst: h})...)
+	}
 	leased := timeline{{always, 1}}
-	for _, apart := range m.outOfContact(&flow{src: hosts[0], dst: hosts[0]}) {
+	for _, apart := range union(outages) {
 		leased = leased.times(timeline{{always, 1}, {apart.from, 0}, {apart.to, 1}})
 	}
 	return capacity.with(leased, func(capacity, leased float64) float64 { return leased * float64(rate(coflow.Rate(capacity))) })

@@ -82,6 +82,8 @@ const (
 	Congested                     // the path to the author from this message's recipient is congested
 	SeesUplinks                   // the author has no declared rack, and has lately seen queues that lie between hosts
 	Released                      // on a lane's Ask: the program has given the connection up, and Ready will be the flow's end
+
+	Behind = Stalled // from the sender: the flow's tenant is behind its weighted share of the sender's uplink
 )
 
 // A Stamp is a clock's reading in microseconds, which wraps around. 0 stands for none.

@@ -63,12 +63,41 @@ func (b *capBucket) ease(now coflow.Time) coflow.Time {
 }
 
 // chargeCaps follows a grant to a tenant that has a cap.
-func (g *Gate) chargeCaps(now coflow.Time, t *tenant, n coflow.Bytes) {
+func (g *Gate) chargeCaps(now coflow.Time, f *Flow, n coflow.Bytes) {
+	t := f.coflow.tenant
+	if was := t.uplinkCap.hold; f.bound > 0 {
+		t.uplinkCap.take(now, n)
+		g.followUplinkHold(t, was)
+	}
 	t.cap.take(now, n)
 	t.department.cap.take(now, n)
 	if max(t.cap.hold, t.department.cap.hold) > t.hold {
 		g.holdsTenants = true
 		g.followHolds(t.department)
+	}
+}
+
+// refundCaps follows the return of such a grant.
+func (f *Flow) refundCaps(n coflow.Bytes) {
+	t := f.coflow.tenant
+	t.cap.refund(n)
+	t.department.cap.refund(n)
+	if f.bound > 0 {
+		t.uplinkCap.refund(n)
+	}
+}
+
+// CapOnUplink gives a flow's tenant this host's part of its cap on the rack's port, for its flows that have a bound.
+func (f *Flow) CapOnUplink(rate coflow.Rate) {
+	if f.Capped() && rate > 0 {
+		f.coflow.tenant.uplinkCap.rate = rate
+	}
+}
+
+func (g *Gate) followUplinkHold(t *tenant, was hold) {
+	if t.uplinkCap.hold != was {
+		g.holdsTenants = true
+		g.rerankTenant(t)
 	}
 }
 
@@ -90,7 +119,9 @@ func (g *Gate) easeCaps(now coflow.Time) coflow.Time {
 	for _, d := range g.departments {
 		next = min(next, d.cap.ease(now))
 		for _, t := range d.teams {
-			next = min(next, t.cap.ease(now))
+			was := t.uplinkCap.hold
+			next = min(next, t.cap.ease(now), t.uplinkCap.ease(now))
+			g.followUplinkHold(t, was)
 		}
 		g.followHolds(d)
 	}
@@ -101,6 +132,9 @@ func (g *Gate) easeCaps(now coflow.Time) coflow.Time {
 // isHeld reports whether a flow must wait for its tenant's cap. A sender stops asking first, and uses the credit that it has.
 func (g *Gate) isHeld(f *Flow, need Need) bool {
 	h := f.coflow.tenant.hold
+	if f.bound > 0 {
+		h = max(h, f.coflow.tenant.uplinkCap.hold)
+	}
 	return h != holdNone && !f.state.Probed && (h == holdAll || need == g.asideNeed() && !g.Urgent(f))
 }
 

@@ -36,6 +36,8 @@ type Flow struct {
 
 	firstTierUpTo coflow.Bytes // see Gate.Tier
 
+	behindOnUplink bool // its tenant is, on one of the two that it crosses
+
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time
 
@@ -182,6 +184,9 @@ func (g *Gate) refresh(f *Flow) {
 	s := &f.state
 	s.Queue = c.queue
 	s.RanksAs, s.Behind, s.AfterUrgent = c.ranksAs(), c.tenant.behind, 0
+	if s.Behind == 0 && f.behindOnUplink {
+		s.Behind = policy.BehindLevels
+	}
 	if s.RanksAs >= policy.TopQueues {
 		c.yieldToUrgent(s)
 	}

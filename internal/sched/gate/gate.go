@@ -45,9 +45,10 @@ type Gate struct {
 	active  [Healthy + 1]activeSet // by the least health that a flow must have to count
 
 	departments  []*department
-	dividedAt    coflow.Time    // when reviewShares last ran
-	accounts     []*fairAccount // its scratch
-	holdsTenants bool           // some cap may have a hold
+	settledAt    coflow.Time          // when reviewShares last ran
+	accounts     []*policy.Department // its scratch
+	ledger       policy.Ledger
+	holdsTenants bool // some cap may have a hold
 
 	lagging  []*Flow // see keepPace
 	nextPace coflow.Time
@@ -60,7 +61,7 @@ type Gate struct {
 
 // New returns an idle gate.
 func New(now coflow.Time, side coflow.Side, t Terms) *Gate {
-	g := &Gate{side: side, windows: newWindows(), nextPlan: coflow.Never, dividedAt: now}
+	g := &Gate{side: side, windows: newWindows(), nextPlan: coflow.Never, settledAt: now}
 	g.bucket = bucket{free: now - minDepth, depth: minDepth}
 	g.SetTerms(now, t)
 	return g
@@ -259,8 +260,8 @@ func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 		f.state.Served = g.nextTurn()
 	}
 	g.charge(f, n)
-	if t := f.coflow.tenant; t.leastCap > 0 {
-		g.chargeCaps(now, t, n)
+	if f.coflow.tenant.leastCap > 0 {
+		g.chargeCaps(now, f, n)
 	}
 }
 
@@ -284,8 +285,7 @@ func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
 	if !g.terms.Floor {
 		g.bucket.refund(n)
 	}
-	f.coflow.tenant.cap.refund(n)
-	f.coflow.tenant.department.cap.refund(n)
+	f.refundCaps(n)
 	g.charge(f, -n)
 }
 
@@ -316,7 +316,7 @@ func (g *Gate) charge(f *Flow, n coflow.Bytes) {
 	planned := c.planned > 0
 	f.granted += n
 	c.bytes += n
-	c.tenant.fair.moved += n
+	c.tenant.fair.Moved += n
 	c.tenant.department.used[queue] += n
 	if c.bytes >= c.demoteAt {
 		g.demote(c)

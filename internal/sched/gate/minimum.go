@@ -6,10 +6,12 @@ package gate
 //
 // Invariant: the minimums of the backlogged tenants leave room for the slice, also at the floor.
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
+)
 
-// reviewMinimums gives each tenant its own minimum, and its part by weight of what the backlogged teams leave of its department's.
-// One that is not backlogged gets what it would have if it were.
+// reviewMinimums gives each tenant its minimum. One that is not backlogged gets what it would have if it were.
 func (g *Gate) reviewMinimums(now coflow.Time) {
 	capacity := g.terms.Capacity
 	var all coflow.Rate
@@ -25,13 +27,11 @@ func (g *Gate) reviewMinimums(now coflow.Time) {
 	for _, d := range g.departments {
 		minimums, weights := d.backloggedTeams(capacity)
 		for _, t := range d.teams {
-			least, rest, among := t.bounds.Min.Of(capacity), d.bounds.Min.Of(capacity)-minimums, weights
+			own, allTeams, among := t.bounds.Min.Of(capacity), minimums, weights
 			if !t.isBacklogged() {
-				rest, among = rest-least, among+t.teamWeight()
+				allTeams, among = allTeams+own, among+t.teamWeight()
 			}
-			if rest > 0 {
-				least += rest * coflow.Rate(t.teamWeight()/among)
-			}
+			least := policy.TeamsMinimum(own, d.bounds.Min.Of(capacity), allTeams, t.teamWeight(), among)
 			if most := max(all, least); most > room {
 				least *= room / most
 			}

@@ -6,10 +6,10 @@ package gate
 // Invariant: each of g.tenants is in the teams of its department, and each of g.departments has a team.
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A tenant is what a gate knows of one tenant.
@@ -27,7 +27,9 @@ type tenant struct {
 
 	cap      capBucket
 	leastCap coflow.Rate // the lower of its own cap and its department's, or 0
-	hold     hold
+	// uplinkCap is this host's part of the tenant's cap on the rack's port. Only the flows that cross that pay it.
+	uplinkCap capBucket
+	hold      hold
 
 	// These fields are for the slice. Amounts are in bytes.
 	minimum     coflow.Rate // its share is at least this; see minimum.go
@@ -52,7 +54,7 @@ type department struct {
 	bounds coflow.Bounds
 	teams  []*tenant
 
-	fair fairAccount
+	fair policy.Department
 	cap  capBucket
 	allowanceAccount
 }
@@ -103,8 +105,11 @@ func (g *Gate) applyTerms(t *tenant) {
 	}
 	d.cap.setRate(d.bounds.Cap.Of(g.terms.Capacity))
 	t.cap.setRate(t.bounds.Cap.Of(g.terms.Capacity))
-	t.leastCap = min(cmp.Or(t.cap.rate, d.cap.rate), cmp.Or(d.cap.rate, t.cap.rate))
+	t.leastCap = policy.LowerCap(t.cap.rate, d.cap.rate)
 	t.hold = max(t.cap.hold, d.cap.hold)
+	if t.leastCap == 0 {
+		t.uplinkCap = capBucket{}
+	}
 }
 
 func (g *Gate) leaveDepartment(t *tenant) {

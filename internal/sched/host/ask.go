@@ -313,6 +313,9 @@ func (s *sendScheduler) sendState(now coflow.Time, out *Outbound, kind wire.Kind
 	} else if out.more {
 		m.Flags = wire.More
 	}
+	if out.behind {
+		m.Flags |= wire.Behind
+	}
 	if out.pingDue {
 		m.Flags |= wire.Ping
 		out.pingDue = false

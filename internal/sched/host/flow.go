@@ -47,6 +47,9 @@ type flow struct {
 	heard   bool // this agent has had a message from the other end
 	missing bool // a Timekeeper has been told that the other end is missing
 
+	// Its tenant is behind its weighted share of this host's uplink, or of its sender's. A receiver paces the flows across both.
+	behind, senderIsBehind bool
+
 	readerState readerState
 	napping     bool // the flow is making up for its reader's naps
 	stalled     bool // the reader is absent or has no room

@@ -214,7 +214,7 @@ func (h *Host) Stepped(now coflow.Time) {
 func (h *Host) review(now coflow.Time) {
 	h.reviewing = true
 	h.extremes.review(now, h.gates, h.terms.GateCapacity(), h.Receiver.sched.braking())
-	h.net.paths.Uplink.BeginReview()
+	h.net.paths.Uplink.BeginReview(now)
 	h.Sender.review(now)
 	h.Receiver.review(now)
 	h.Acks.reviewFormerRetries(now, h.Receiver.writeOffRetry)

@@ -140,6 +140,7 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	if f.crossesUplink() {
 		p.crossed += n
 		pc.Crossed += n
+		p.paths.Uplink.Moved(f.Tenant(), p.side, n)
 	}
 	if b := f.coflow.burst; b != nil {
 		b.Passed(now, f.side, n)
@@ -189,13 +190,16 @@ func (p *hostPort) watchPath(now coflow.Time, f *flow) {
 	}
 }
 
-// boundShare bounds a backlogged flow's share of the slice.
+// boundShare gives a backlogged flow its tenant's terms on the uplink.
 func (p *hostPort) boundShare(now coflow.Time, f *flow) {
-	var bound coflow.Rate
+	var share paths.Share
 	if f.crossesUplink() {
-		bound = p.paths.Uplink.Bound(now, p.onUplink(now, f), p.terms.Rules().Slice)
+		share = p.paths.Uplink.Share(now, p.onUplink(now, f), p.terms.Rules().Slice)
 	}
-	f.gated.BoundShare(bound)
+	f.gated.BoundShare(share.PerFlow)
+	f.gated.CapOnUplink(share.Cap)
+	f.behind = share.Behind && p.terms.Rules().Promises()
+	p.gate.SetBehindOnUplink(&f.gated, f.behind || f.senderIsBehind)
 }
 
 func (p *hostPort) onUplink(now coflow.Time, f *flow) paths.Flow {
@@ -205,7 +209,9 @@ func (p *hostPort) onUplink(now coflow.Time, f *flow) paths.Flow {
 	} else if now-f.backloggedAt < countsAfter {
 		certainty = paths.Likely
 	}
-	return paths.Flow{Tenant: f.Tenant(), Weight: cmp.Or(p.terms.Weight(&f.coflow.ticket), 1), Side: p.side, Certainty: certainty}
+	return paths.Flow{
+		Tenant: f.Tenant(), Weight: cmp.Or(p.terms.Weight(&f.coflow.ticket), 1), Terms: p.terms.Tenants().Of(f.Tenant()), Side: p.side, Certainty: certainty,
+	}
 }
 
 func (p *hostPort) totals() wire.PortTotals {

@@ -353,6 +353,7 @@ func (r *Receiver) takeSenderState(now coflow.Time, in *Inbound, m *wire.Message
 	} else {
 		in.takeAsk(now, m)
 	}
+	in.senderIsBehind = m.Flags&wire.Behind != 0
 	r.sched.gate.Hear(now, &in.gated, m.Reserved, m.Share)
 	r.coflows.hearBusiest(in.coflow, m.Busiest)
 }

@@ -37,6 +37,7 @@ type Planner struct {
 	revision  uint64 // of the setup
 	rules     *policy.Rules
 	weights   map[coflow.Tenant]float64
+	tenants   *policy.Tenants
 	names     map[coflow.Host]string
 	idle      time.Duration
 	backoff   time.Duration // See SetBackoff.
@@ -140,7 +141,7 @@ func (p *Planner) Configure(now coflow.Time, cluster Cluster) {
 	p.names = cluster.Names
 	p.config.ClosedUpTo = max(p.config.ClosedUpTo, cluster.ClosedUpTo)
 	p.idle = cluster.Idle
-	p.weights = cluster.Weights
+	p.weights, p.tenants = cluster.Weights, cluster.Tenants
 	newRules := cluster.Settings != p.rules.Settings
 	if newRules {
 		p.rules = policy.New(cluster.Settings)

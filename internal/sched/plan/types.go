@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // Config is fixed for a planner's life, which is one leader's term.
@@ -39,6 +40,7 @@ type Cluster struct {
 	Revision uint64
 	Settings coflow.Settings
 	Idle     time.Duration // for the coflows that have no time-out of their own
+	Tenants  *policy.Tenants
 	Weights  map[coflow.Tenant]float64
 	Hosts    map[coflow.Host]coflow.Rate // every known host's capacity, or 0 to use what its agent reports
 	Modes    map[coflow.Host]coflow.Mode // of the hosts whose mode differs from that in Settings

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -32,7 +30,7 @@ type Rack struct {
 // A rack is a Rack with what its hosts have reported. Arrays are by side.
 type rack struct {
 	Rack
-	flows   map[coflow.Tenant][2]uint32
+	ports   [2]rackPort
 	weights [2]float64 // of the tenants that have flows
 }
 
@@ -42,7 +40,10 @@ func (p *Planner) configureRacks(now coflow.Time, racks []Rack) {
 	}
 	p.racks = make([]rack, len(racks))
 	for i, r := range racks {
-		p.racks[i] = rack{Rack: r, flows: map[coflow.Tenant][2]uint32{}}
+		p.racks[i].Rack = r
+		for side := range p.racks[i].ports {
+			p.racks[i].ports[side] = rackPort{tenants: map[coflow.Tenant]*rackTenant{}, departments: map[coflow.Tenant]*rackDepartment{}}
+		}
 		for _, id := range r.Hosts {
 			p.hosts[id].rack = &p.racks[i]
 		}
@@ -54,41 +55,46 @@ func (p *Planner) countCrossings(now coflow.Time) {
 	p.nextUplinks = now + uplinksPeriod
 	for i := range p.racks {
 		r := &p.racks[i]
-		clear(r.flows)
-		for _, id := range r.Hosts {
-			if h := p.hosts[id]; h.inContact && now-h.heardAt <= wire.MaxReportGap+uplinksPeriod {
-				r.add(h.crossings)
+		for side := range r.ports {
+			port := &r.ports[side]
+			port.present, r.weights[side] = port.present[:0], 0
+			for _, id := range r.Hosts {
+				if h := p.hosts[id]; h.inContact && now-h.heardAt <= wire.MaxReportGap+uplinksPeriod {
+					for _, c := range h.crossings {
+						if port.count(now, p, c.Tenant, c.Flows[side], c.Moved[side]) {
+							r.weights[side] += p.weights[c.Tenant]
+						}
+					}
+				}
 			}
+			port.divideBounds(r.Uplink, p.rules.RoomForMinimums())
+			port.findBehind(now, r.Uplink, p.rules.Lag())
+			port.forget(now)
 		}
-		r.weights = [2]float64{}
-		for _, tenant := range slices.Sorted(maps.Keys(r.flows)) { // A sum in the map's order would differ between runs.
-			for side, n := range r.flows[tenant] {
-				r.weights[side] += float64(min(n, 1)) * p.weights[tenant]
-			}
-		}
-	}
-}
-
-func (r *rack) add(crossings []wire.Crossing) {
-	for _, c := range crossings {
-		sum := r.flows[c.Tenant]
-		for side, n := range c.Flows {
-			sum[side] += n
-		}
-		r.flows[c.Tenant] = sum
 	}
 }
 
 // appendUplinkShares covers the tenants that a host has reported.
 func (p *Planner) appendUplinkShares(shares []wire.UplinkShare, h *host) []wire.UplinkShare {
-	for _, c := range h.crossings {
-		weight := p.weights[c.Tenant]
+	for _, own := range h.crossings {
+		weight := p.weights[own.Tenant]
 		if h.rack == nil || weight == 0 {
 			continue
 		}
-		c.Flows = h.rack.flows[c.Tenant]
+		share, whole := wire.UplinkShare{Tenant: own.Tenant}, wire.Crossing{}
+		var minimums [2]coflow.Rate
+		for side := range h.rack.ports {
+			if t := h.rack.ports[side].lastCounted(own.Tenant); t != nil {
+				whole.Flows[side], share.Behind[side] = t.flows, t.behind
+				minimums[side] = uplinkMinimumMargin * t.minimum / coflow.Rate(max(t.flows, 1))
+				share.Cap[side] = t.cap * min(coflow.Rate(max(own.Flows[side], 1))/coflow.Rate(t.takers), 1)
+			}
+		}
 		slice := h.rack.Uplink * coflow.Rate(min(uplinkMargin*p.rules.Slice, mostOfUplink))
-		shares = append(shares, wire.UplinkShare{Tenant: c.Tenant, PerFlow: c.Shares(slice, weight, h.rack.weights)})
+		for side, perFlow := range whole.Shares(slice, weight, h.rack.weights) {
+			share.PerFlow[side] = max(perFlow, minimums[side])
+		}
+		shares = append(shares, share)
 	}
 	return shares
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -51,3 +52,6 @@ func (all *Tenants) Of(id coflow.Tenant) TenantTerms {
 	}
 	return TenantTerms{Department: coflow.TenantEntry{Tenant: id}}
 }
+
+// LowerCap returns the lower of two caps, each of which is 0 for none.
+func LowerCap(a, b coflow.Rate) coflow.Rate { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -74,6 +74,9 @@ func (t *Terms) Gates() [2]*gate.Gate { return t.gates }
 // Rules returns those in force.
 func (t *Terms) Rules() *policy.Rules { return t.inForce.Rules }
 
+// Tenants returns their terms, or nil while the host only observes.
+func (t *Terms) Tenants() *policy.Tenants { return t.atGates.Tenants }
+
 // Capacity is that of each port.
 func (t *Terms) Capacity() coflow.Rate { return t.inForce.Capacity }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 const (
@@ -23,12 +24,21 @@ type Uplink struct {
 	counting, counted [Certain + 1]census
 	shares            []wire.UplinkShare
 	sharesEnd         coflow.Time
+
+	moved      []movedBytes // since the last review
+	reviewedAt coflow.Time
+}
+
+type movedBytes struct {
+	tenant coflow.Tenant
+	bytes  [2]coflow.Bytes // by side
 }
 
 // A Flow is one that is backlogged, and crosses the uplink.
 type Flow struct {
 	Tenant    coflow.Tenant
-	Weight    float64 // its tenant's
+	Weight    float64            // its tenant's
+	Terms     policy.TenantTerms // likewise
 	Side      coflow.Side
 	Certainty Certainty
 }
@@ -63,9 +73,30 @@ func (u *Uplink) Hear(l *wire.Lease) {
 func (u *Uplink) Crossings() []wire.Crossing { return u.counting[Certain].tenants }
 
 // BeginReview comes before a Count of each flow.
-func (u *Uplink) BeginReview() {
+func (u *Uplink) BeginReview(now coflow.Time) {
 	u.counted = u.counting
 	clear(u.counting[:])
+	seconds := max(now-u.reviewedAt, 1).Seconds()
+	for _, m := range u.moved {
+		c := wire.Crossing{Tenant: m.tenant}
+		for side, n := range m.bytes {
+			c.Moved[side] = coflow.Rate(float64(n) / seconds)
+		}
+		u.counting[Certain].tenants = append(u.counting[Certain].tenants, c)
+	}
+	u.moved, u.reviewedAt = u.moved[:0], now
+}
+
+// Moved counts bytes of a tenant that have crossed.
+func (u *Uplink) Moved(tenant coflow.Tenant, side coflow.Side, n coflow.Bytes) {
+	if u.rate == 0 {
+		return
+	}
+	i := slices.IndexFunc(u.moved, func(m movedBytes) bool { return m.tenant == tenant })
+	if i < 0 {
+		i, u.moved = len(u.moved), append(u.moved, movedBytes{tenant: tenant})
+	}
+	u.moved[i].bytes[side] += n
 }
 
 // Count adds a flow to this review's census.
@@ -85,20 +116,31 @@ func (u *Uplink) Count(f Flow) {
 	}
 }
 
-// Bound returns the most that a flow is due of a slice of some width, or 0 if the uplink sets no bound.
-func (u *Uplink) Bound(now coflow.Time, f Flow, slice float64) coflow.Rate {
+// A Share is what a flow's tenant has of the uplink. The zero value is for an uplink that sets no bounds.
+type Share struct {
+	PerFlow coflow.Rate // the most that the flow is due of the slice, or of its tenant's minimum
+	Cap     coflow.Rate // for all its tenant's flows here together, or 0
+	Behind  bool        // The tenant is well behind its weighted share.
+}
+
+// Share returns that of a flow, for a slice of some width.
+func (u *Uplink) Share(now coflow.Time, f Flow, slice float64) (share Share) {
 	if u.rate == 0 {
-		return 0
+		return share
 	}
 	census, crossing := &u.counted[f.Certainty], wire.Crossing{}
 	if i := census.find(f.Tenant); i >= 0 {
 		crossing = census.tenants[i]
 	}
-	bound := crossing.Shares(u.rate*coflow.Rate(ownMargin*slice), f.Weight, census.weights)[f.Side]
+	team, department := f.Terms.Team, f.Terms.Department.Bounds
+	minimum := max(team.Min.Of(u.rate), department.Min.Of(u.rate)) / coflow.Rate(max(crossing.Flows[f.Side], 1))
+	share.PerFlow = crossing.Shares(u.rate*coflow.Rate(ownMargin*slice), f.Weight, census.weights)[f.Side]
+	share.Cap = policy.LowerCap(team.Cap.Of(u.rate), department.Cap.Of(u.rate))
 	for _, s := range u.shares {
-		if s.Tenant == f.Tenant && now < u.sharesEnd {
-			bound = min(bound, s.PerFlow[f.Side])
+		if s.Tenant == f.Tenant && now < u.sharesEnd { // Only the leader can tell what a minimum leaves of the others' slice.
+			share.PerFlow = min(max(share.PerFlow, ownMargin*minimum), s.PerFlow[f.Side])
+			share.Cap, share.Behind = policy.LowerCap(share.Cap, s.Cap[f.Side]), s.Behind[f.Side]
 		}
 	}
-	return bound
+	return share
 }
