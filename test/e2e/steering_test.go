@@ -82,6 +82,35 @@ func TestSteeringReachesRunningCoflows(t *testing.T) {
 	ann.finish(t)
 }
 
+// Two giants meet at one port, as above. Each step waits until it shows in a span of two seconds, and leaves out the step before.
+func TestTermsAndUrgencyReachRunningCoflows(t *testing.T) {
+	testenv.Long(t)
+	s := newSite(t)
+	s.admin(t, "settings --scale 64000000 --share-lag 100ms")
+	older, younger, bobs := s.startBulkFlow(t, "ann", 0, 2), s.startBulkFlow(t, "ann", 0, 2), s.startBulkFlow(t, "bob", 1, 2)
+	for _, step := range []struct {
+		command     string
+		flow        *bulkFlow
+		least, most float64
+	}{
+		{"tenant set bob --weight 4", bobs, 0.7, 0.9},
+		{"tenant set bob --cap 1Mbps", bobs, 0.01, 0.15},
+		{fmt.Sprint("urgency --set background ", older.ID), younger, 0.7, 1},
+		{fmt.Sprint("urgency --set urgent ", older.ID), older, 0.7, 1},
+	} {
+		s.admin(t, step.command)
+		all := func() float64 { return float64(older.received.Load() + younger.received.Load() + bobs.received.Load()) }
+		eventually(t, func() error {
+			own, total := step.flow.received.Load(), all()
+			time.Sleep(2 * time.Second)
+			if part := float64(step.flow.received.Load()-own) / (all() - total); !(part >= step.least && part <= step.most) {
+				return fmt.Errorf("after %q coflow %d has %.2f of the traffic, want %.2f to %.2f", step.command, step.flow.ID, part, step.least, step.most)
+			}
+			return nil
+		})
+	}
+}
+
 func TestInvalidChangesAreRefusedWhole(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -93,6 +122,8 @@ func TestInvalidChangesAreRefusedWhole(t *testing.T) {
 		"settings --slice 0.2 --idle-for 1ms":            "between 1s and",
 		"tenant set ann --max-active 7 --weight 0":       "between 0.001 and",
 		"tenant set cat --weight NaN":                    "between 0.001 and",
+		"tenant set ann --weight 2 --min 81%":            "the minimums add up to",
+		"tenant set ann --cap 5":                         "as it has no unit",
 		"tenant set ../cat":                              "not a valid name",
 		"tenant remove cat":                              "no tenant",
 		"token create --tenant cat":                      "no tenant",

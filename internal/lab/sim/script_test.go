@@ -105,6 +105,7 @@ func newScript(t *testing.T, slice float64, st testbed) *script {
 	}
 	config := Config{Workload: w, Settings: coflow.DefaultSettings(), Seed: *scriptSeed, Threads: 1}
 	config.Settings.Slice = slice
+	config.Settings.ShareLag = time.Hour // Weights would otherwise make up for much of what the slice fails to do.
 	// The audit lets a flow wait for two round trips before it is owed anything, so it must know of a healthy long path.
 	for _, r := range st.rounds {
 		if strings.Contains(r.faults, "delay-8ms") {

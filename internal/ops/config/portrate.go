@@ -41,3 +41,6 @@ func (p PortRate) MarshalText() ([]byte, error) { return []byte(p.String()), nil
 
 // UnmarshalText is Set.
 func (p *PortRate) UnmarshalText(text []byte) error { return p.Set(string(text)) }
+
+// UnmarshalTOML refuses a number without a unit, unless it is 0.
+func (p *PortRate) UnmarshalTOML(raw []byte) error { return decodeAsText(raw, p) }
