@@ -210,6 +210,8 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [A count is shown only when it is known](decisions/a-count-is-shown-only-when-it-is-known.md)
 - 2027-01-09 [A count settles, and the leader alone says how late bytes are counted](decisions/a-count-settles.md)
 - 2027-01-10 [A bill outlives its agent](decisions/a-bill-outlives-its-agent.md)
+- 2027-01-10 [What a small coflow costs the leader](decisions/what-a-small-coflow-costs.md)
+- 2027-01-10 [Cells](decisions/cells.md)
 - 2027-01-09 [Counts that nobody can know](decisions/counts-that-nobody-can-know.md)
 - 2027-01-09 [What a delivery waits for](decisions/what-a-delivery-waits-for.md)
 - 2027-01-09 [Six attempts at counts and numbers](decisions/six-attempts-at-counts-and-numbers.md)
