@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: a design, not built
+Status: current, as a design that is not built
 
 [One leader](what-a-small-coflow-costs.md) has one log, one applier and one planner's lock, and its failure stops every call. Cells divide those among several groups. They save no processor time.
 An earlier prototype of the exchange cost a leader of 5,000 hosts 0.4 cores and 0.7 ms. This entry adds the arguments that it lacked. No second reader or model has checked them.
@@ -35,7 +35,7 @@ A deposed lessor says only what was true of reports that it did read, and its fr
 
 **2. `registration_durable` and `complete_after_ack`** concern one coflow, whose commands are all in its owner's log. An acknowledgement is true whenever it arrives, and the job's word needs no host. An ending that waits for every host's report goes by frontiers, so by 1 it is never earlier than today.
 
-**3. A host forgets nothing too soon.** Each watermark belongs to one coflow, so to one owner. The host drops it on that owner's `SavedUpTo`, under that owner's fence, which the lessor only copies. No host waits for *all* owners, so a dead cell pins only its own tenants' memory.
+**3. A host forgets nothing too soon.** Each watermark belongs to one coflow, so to one owner. The host drops it on that owner's `SavedUpTo`, under that owner's fence, which the lessor only copies. No host waits for *all* owners, so a dead owner pins only its own tenants' memory.
 
 **4. Each byte is billed once.** [The invariant](a-count-settles.md#reopening) is between one receiver and one count. It needs that a count settles only after each host in contact has reported since its last answer, which is 1. A host among the exceptions is absent, and is named in the record or waited for.
 A lessor's failure makes thousands absent, which is more than a record names. So no count settles while a frontier stands still. Bills go to the tenant's owner, with names for each pair of a host and an owner, so [old disks](a-bill-outlives-its-agent.md) are told as now.

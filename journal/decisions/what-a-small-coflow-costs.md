@@ -61,5 +61,5 @@ These ran on four cores of a machine with a load average of 50 to 60, so only co
 - **Readers that wait four times as long between rounds,** while no stream is acknowledged: 1.23 and 1.16 cores against 1.19 and 1.12. It is [a patch](what-a-small-coflow-costs-lazy-readers.patch).
 - **An owner of endings apart from the planner** is not built. An engine's ending already never meets the planner: it is the seal's own entry. What still does is a stream's completion, and a seal that does not accept broken connections.
   A stream's acknowledgement is also its count, so a second owner would read every one twice and share the checkpoint. For the other seals it would keep a second table of open connections, at 100,000 to 350,000 changes a second among 20,000 hosts. Both wait for at most one plan.
-- **A lease for every second report** would save a tenth of the leader. But leases would be 0.8 s old and not 0.4 when a leader dies, and counts would settle twice as late.
+- **A lease for every second report** would save under a tenth of the leader, by its profile. But leases would be 0.8 s old and not 0.4 when a leader dies, and counts would settle twice as late.
 - **Logging only a coflow's sum,** and not each receiver's, would remove nine tenths of the log. A receiver that died with the leader would then take bytes along that `service_rollback` promises to the next one.
