@@ -152,6 +152,8 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [What a claim costs](decisions/what-a-claim-costs.md)
 - 2027-01-10 [A claim is a label, and its own host answers it](decisions/a-claim-is-a-label.md)
 - 2027-01-10 [Real time only on crowded cores](decisions/real-time-only-on-crowded-cores.md)
+- 2027-01-10 [One step for all that is ready](decisions/one-step-for-all-that-is-ready.md)
+- 2027-01-10 [The plugin runs where stock Spark runs](decisions/spark-runs-where-stock-spark-runs.md)
 - 2027-01-08 [A process for each host's tasks](decisions/a-process-for-each-host.md)
 - 2027-01-09 [An honest test bed: the best peers, and jobs that act as connectors do](decisions/an-honest-test-bed.md)
 - 2027-01-08 [Signals were charged as data](decisions/signals-charged-as-data.md)

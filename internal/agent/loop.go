@@ -3,17 +3,19 @@ package agent
 // This file decides when the core is stepped.
 //
 // A step costs the same for one event as for fifty: it looks at both gates, sets the alarm, and writes to each peer that has
-// messages. So whoever feeds the core only asks for a step. With several threads that goroutine takes the step itself,
-// since handing it over would wake another thread. With one, a stepper takes it after all other goroutines that are ready
-// have had their turn. An idle agent thus answers at once, and a busy one does more in each step the busier it is.
+// messages. So whoever feeds the core only asks for a step, and a stepper takes it after all other goroutines that are ready
+// have had their turn. An idle agent thus answers at once, and a busy one does more in each step the busier it is. Only with
+// several threads, and while steps are quick, does the feeder take its own, since handing it over would wake another thread.
 //
-// Invariant: a step follows every call of stepAndUnlock, and nobody who comes maxStepDelay later leaves it to another.
+// Invariant: a step follows every call of stepAndUnlock. Events put it off for no longer than the last step took, or than
+// quickStep. So an overloaded agent spends up to half of its time on reading, and its lease does not wait behind a step for each frame.
 // Lock order: loop.mu is taken before any connection's lock. Nothing is written to a socket under it.
 
 import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/outbox"
@@ -26,8 +28,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sys/turnlock"
 )
 
-// maxStepDelay bounds how long a stream of events can put a step off. It is a fraction of what a gate's bucket makes up for.
-const maxStepDelay = 300 * time.Microsecond
+// quickStep is a fraction of the delay that a gate's bucket makes up for.
+const quickStep = 300 * time.Microsecond
 
 // A loop is the core with its lock, its timer and the goroutines that feed it. It is all that an agent's parts need to do so.
 type loop struct {
@@ -36,6 +38,7 @@ type loop struct {
 	running sync.WaitGroup
 	alarm   *clock.Alarm
 	asked   chan struct{} // wakes the stepper
+	took    atomic.Int64  // by the last step, without its writes to sockets
 
 	beforeStep func()
 	afterStep  func(now coflow.Time) (next coflow.Time)
@@ -73,12 +76,12 @@ func (lp *loop) unlock() {
 
 // stepAndUnlock releases the lock, and has the core stepped before the agent sleeps.
 func (lp *loop) stepAndUnlock() {
-	switch {
-	case lp.askedAt == 0 && runtime.GOMAXPROCS(0) == 1:
+	switch took := time.Duration(lp.took.Load()); {
+	case lp.askedAt == 0 && (took > quickStep || runtime.GOMAXPROCS(0) == 1):
 		lp.askedAt = lp.now
 		lp.unlock()
 		clock.Wake(lp.asked)
-	case lp.askedAt != 0 && lp.now-lp.askedAt < maxStepDelay:
+	case lp.askedAt != 0 && lp.now-lp.askedAt < max(took, quickStep):
 		lp.unlock()
 	default:
 		lp.stepNowAndUnlock()
@@ -132,12 +135,16 @@ func (lp *loop) stepNowAndUnlock() {
 	if lp.inPlace != nil {
 		inject = lp.inPlace.Stepped()
 	}
+	took := ended - lp.now
+	lp.took.Store(int64(took))
 	lp.mu.Unlock()
 	for _, c := range conns {
 		c.Flush()
 	}
 	if inject != nil {
+		began := clock.Now()
 		inject()
+		lp.took.Store(int64(took + clock.Now() - began))
 	}
 }
 

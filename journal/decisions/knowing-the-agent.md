@@ -30,7 +30,7 @@ One look would not do, since the port can change hands on either side of it. We 
 A stranger counts as an agent that is down, so a client sits out a short visit.
 
 Go and Python ask `sock_diag`. Java cannot, and reads the listeners at the head of `/proc/net/tcp`. From Python, the first took 0.016 ms of processor time and the second 9.8 ms, since the kernel reads on through its whole table. Those are means of 200, in an empty namespace.
-The JDK's HTTP clients connect again unasked, which would skip the look. So the jars now make each call on a socket of their own, and Spark has lost its kept connection.
+The JDK's HTTP clients connect again unasked, which would skip the look. So the jars make their calls on sockets of their own, [which they keep](spark-runs-where-stock-spark-runs.md).
 
 ## What it does not cover
 
