@@ -43,6 +43,9 @@ func (a *Agent) hold(ticket string, take func(*host.Connections, coflow.Time, co
 	return t, a.holdChecked(t, take)
 }
 
+// CheckTicket checks a ticket's signature and expiry.
+func (a *Agent) CheckTicket(ticket string) (coflow.Ticket, error) { return a.checkTicket(ticket) }
+
 // Hold is the agent's, for a ticket that is known to be genuine.
 func (l *Locked) Hold(t coflow.Ticket) error {
 	return (*Agent)(l).holdChecked(t, (*host.Connections).Hold)

@@ -87,6 +87,8 @@ type claim struct {
 	claimProgress
 	ticket  coflow.Ticket
 	conn    *connection
+	ordinal uint64   // This agent had added so many claims with this one.
+	request *Request // It is nil unless a call of Claim waits for the answer, or has.
 	closed  bool
 	holding bool // The claim keeps its coflow on this host, even while it has no flow.
 	counted *host.Connection
@@ -109,9 +111,8 @@ type claim struct {
 	sender        *sender
 	receiver      *receiver
 
-	beganAt       coflow.Time // This lies ahead while a new connection waits for its turn.
-	establishedAt coflow.Time // This is 0 if an earlier agent saw that.
-	inquireAt     coflow.Time
+	beganAt   coflow.Time // This lies ahead while a new connection waits for its turn.
+	inquireAt coflow.Time
 
 	answered chan struct{} // The channel is closed once the other agent has accepted or refused.
 	refusal  error
@@ -136,21 +137,22 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 		return err
 	}
 	<-s.running
-	ticket, refusal := s.agent.Hold(r.Ticket)
-	if refusal == nil {
-		defer s.agent.Release(ticket.Coflow)
-	} else if !errors.Is(refusal, wire.NotSealed) && !errors.Is(refusal, wire.CoflowEnded) {
-		return refusal
+	ticket, err := s.agent.CheckTicket(r.Ticket)
+	if err != nil {
+		return err
 	}
 	var cl *claim
-	err := s.withLock(func() (err error) {
+	err = s.withLock(func() (err error) {
+		refusal := s.locked.Hold(ticket)
 		if refusal == nil {
+			defer s.locked.Core().Connections.Release(s.locked.Now(), ticket.Coflow)
 			cl, err = s.claim(r, ticket)
 			return err
 		}
 		// Neither a seal nor a completion refuses the repetition of a claim, since a refusal would close it.
 		cl = s.claimOf(r.Tuple, r.User)
-		if cl == nil || cl.ticket.Coflow != ticket.Coflow || cl.wasCutShort() {
+		isOver := errors.Is(refusal, wire.NotSealed) || errors.Is(refusal, wire.CoflowEnded)
+		if !isOver || cl == nil || cl.ticket.Coflow != ticket.Coflow || cl.wasCutShort() {
 			return refusal
 		}
 		return nil
@@ -158,14 +160,7 @@ func (s *Service) Claim(ctx context.Context, r Request) error {
 	if err != nil {
 		return err
 	}
-	err = s.awaitAnswer(ctx, cl)
-	if err == nil { // Until now a reboot could lose nothing of the claim's.
-		s.agent.WithLock(func() {
-			s.locked.Core().Connections.BeginAloud(s.locked.Now(), cl.counted)
-			s.noteWelcome(r, cl)
-		})
-	}
-	return err
+	return s.awaitAnswer(ctx, cl)
 }
 
 func (s *Service) awaitAnswer(ctx context.Context, cl *claim) error {
@@ -221,7 +216,11 @@ func (s *Service) claim(r Request, ticket coflow.Ticket) (*claim, error) {
 		return cl, nil
 	}
 	terms := claimTerms{membership: membership{Ticket: r.Ticket}, Serial: c.nextSerial(), Peer: r.Peer, Outer: r.Outer, Ours: true, User: r.User, Judge: s.identity}
-	return c.begin(terms, ticket)
+	cl, err := c.begin(terms, ticket)
+	if err == nil {
+		cl.request = &r
+	}
+	return cl, err
 }
 
 // nextSerial uses the clock, because this host may have forgotten the connection while the other has not.
@@ -251,11 +250,10 @@ func (s *Service) release(t clamp.Tuple, user uint32) error {
 // Releaser returns a function that closes the claim which a user has on a connection now, and never a later one.
 func (s *Service) Releaser(t clamp.Tuple, user uint32) (release func()) {
 	<-s.running
-	var cl *claim
-	s.agent.WithLock(func() { cl = s.claimOf(t, user) })
+	added := s.claimsAdded.Load()
 	return func() {
 		s.agent.WithLock(func() {
-			if cl != nil && !cl.closed {
+			if cl := s.claimOf(t, user); cl != nil && cl.ordinal <= added {
 				cl.close()
 				cl.conn.update()
 			}
@@ -281,7 +279,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
-	cl.Outbound = c.nextRuler(t)
+	cl.ordinal, cl.Outbound = s.claimsAdded.Add(1), c.nextRuler(t)
 	s.index(cl)
 	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {

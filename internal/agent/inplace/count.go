@@ -30,7 +30,7 @@ func (cl *claim) sentOffset(seq clamp.Seq, st clamp.State) coflow.Bytes {
 func (c *connection) nextRuler(t claimTerms) ruler {
 	st := c.State()
 	start := clamp.Earlier(st.Sent, st.Written)
-	if label, written, isNew := c.NewLabel(); isNew && !t.Ours && label == t.Label {
+	if label, written, isNew := c.NewLabel(); isNew && !t.Ours && t.Promised && label == t.Label {
 		start = clamp.Earlier(start, written)
 	}
 	for _, cl := range c.claims {

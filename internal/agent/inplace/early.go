@@ -46,12 +46,12 @@ func (s *Service) routeOf(r Request) (route, clamp.Server, error) {
 }
 
 // noteWelcome follows the good answer to a claim that has waited for it.
-func (s *Service) noteWelcome(r Request, cl *claim) {
+func (s *Service) noteWelcome(r Request) {
 	if len(s.welcomes.byRoute) >= maxWelcomes {
 		clear(s.welcomes.byRoute)
 	}
-	if way, _, err := s.routeOf(r); err == nil && !cl.Promised {
-		s.welcomes.byRoute[way] = welcome{cl.Peer, cl.establishedAt}
+	if way, _, err := s.routeOf(r); err == nil {
+		s.welcomes.byRoute[way] = welcome{r.Peer, s.locked.Now()}
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *connection) mayPromise(t coflow.Ticket) bool {
 			return false
 		}
 	}
-	return !c.State().Has(clamp.Shut | clamp.FinSent | clamp.FinSeen)
+	return c.service.claims[t.Tenant] < maxPerTenant && !c.State().Has(clamp.Shut | clamp.FinSent | clamp.FinSeen)
 }
 
 // relabel leaves the connection no ask or credit for bytes that have yet to be written. Any new one goes with the new label.

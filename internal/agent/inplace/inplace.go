@@ -47,6 +47,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent"
@@ -95,6 +96,7 @@ type Service struct {
 	byCoflow     map[coflow.ID]map[*claim]struct{}
 	byName       map[claimName]*claim
 	claims       map[coflow.Tenant]int
+	claimsAdded  atomic.Uint64 // It may be read without the lock.
 	lossNotes    map[coflow.ID]uint32
 	cutOff       map[claimName]error // These claims' pods went while no agent ran, so no flow could tell their peers.
 	reservations map[clamp.Tuple]*Reservation

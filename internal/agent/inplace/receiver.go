@@ -75,7 +75,11 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
 	if !cl.Established && cl.refusal == nil {
-		cl.Established, cl.establishedAt = true, s.locked.Now()
+		cl.Established = true
+		if cl.request != nil { // Until now a reboot could lose nothing of the claim's.
+			s.locked.Core().Connections.BeginAloud(s.locked.Now(), cl.counted)
+			s.noteWelcome(*cl.request)
+		}
 		if cl.isJudged() {
 			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 		}
