@@ -39,7 +39,37 @@ An early answer has three dangers. The prototype had ignored all of them.
 
 `/v1/claim` still waits for both hosts. Its callers may have a server that speaks first, and they fall back on a tunnel if it is refused.
 
+## Fewer messages
+
+A small upload cost 9.5 messages: Open, Resume, Fin and Done each way, and some releases and relays. Each wakes an agent, which costs more than its handling.
+
+| change | messages saved | why it is safe |
+| --- | --- | --- |
+| A promised claim's flows wait for no Resume. | 2 | One that lasts gets it at the next review. If its link breaks first, it is replaced, so that no new agent counts it again. |
+| A flow that has told where it will end sends no Fin, hurries no ACK, and has the kernel wake nobody for either. | 1 | Its receiver confirms it once the program has read that far. A slow reader's gets its Fin at the next review. |
+| A server that mostly reads has no flow until it writes, the claim ends, or 20 ms have passed. | 1 | The kernel wakes the agent at its first byte. A server that mostly writes would pay two hops for that, so it has its flow at once. |
+
+The last two apply only if the release precedes the last byte's reading. The benchmark's job is often later than that, and its server writes one byte.
+
+## Measured
+
+| | before | early answers | fewer messages |
+| --- | --- | --- | --- |
+| the lone shuffle: messages | 176 | 195 | 130 |
+| `crowded`, 16 hosts: small p99 | 19 | 17.6 | |
+
+The first row is from five shared cores. Early answers add messages, since a release now more often comes while its bytes are under way.
+
+We traced what is left of a claim's time, on one host of `crowded` folded onto two hosts with two cores each. Of 1,918 claims, 14 waited for the other host, and 5% needed a new connection, which took 0.3 ms.
+An early answer took the job 1.8 ms at the median and 10 at p99. The agent had about 0.5 ms of that. The rest is the job's own queue for its cores.
+
+## What did not help
+
+- **Relaying a new connection's first ask** behind its claim saves two trips, and adds two hops of agents. On an idle link it gave 345 and 230 fetches a second, against 379 and 312, for more processor time. It might win behind long queues. [The patch](a-claim-is-a-label-relayed-ask.patch) is beside this entry.
+- **Sending each order at once,** without letting the job's other goroutines add theirs, left the median answer at 1.9 ms.
+
 ## Wrong guesses
 
 - We expected silence to show a paused agent. But nobody awaits the answer to a flow's opening, so the first version stalled for good. A promised claim is now overdue after 100 ms, as an unclaimed one is.
 - A connection can do all its work at the floor, and close, before the other agent hears of its claim. That agent then found no socket, and the coflow lacked its bytes. A slot with a new label now outlives its socket.
+- We thought that one promise at a time was enough. But after a restart flows reopen in any order, and a later claim that waited took the promised one's label. Its coflow then lacked the answer. A test with six busy connections and eight faults found that in five of six runs. No claim now opens a flow before an earlier promise is taken up.

@@ -143,7 +143,11 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 	}
 	if isNew {
 		defer c.takeLabel(h.Label)
-		return c.begin(t, ticket)
+		cl, err := c.begin(t, ticket)
+		if err == nil {
+			cl.putOffFlowBack(h)
+		}
+		return cl, err
 	}
 	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
 }

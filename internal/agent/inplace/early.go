@@ -3,6 +3,7 @@ package inplace
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -127,7 +128,7 @@ func (c *connection) mayPromise(t coflow.Ticket) bool {
 			return false
 		}
 	}
-	return c.service.claims[t.Tenant] < maxPerTenant && !c.State().Has(clamp.Shut | clamp.FinSent | clamp.FinSeen)
+	return c.service.claims[t.Tenant] < maxPerTenant && !c.State().Has(clamp.Shut|clamp.FinSent|clamp.FinSeen)
 }
 
 // relabel leaves the connection no ask or credit for bytes that have yet to be written. Any new one goes with the new label.
@@ -145,6 +146,13 @@ func (c *connection) relabel() clamp.Label {
 // isOnlyPromised reports whether its program has been told yes, and the other host has yet to say so.
 func (cl *claim) isOnlyPromised() bool {
 	return cl.Ours && cl.Promised && !cl.Established && cl.isAnswered() && cl.refusal == nil
+}
+
+// followsPromise reports whether the claim must not reach the other host yet. It could overtake a promised one, and take its label.
+func (cl *claim) followsPromise() bool {
+	return slices.ContainsFunc(cl.conn.claims, func(other *claim) bool {
+		return other.Serial < cl.Serial && other.isOnlyPromised() && other.awaitsInbound
+	})
 }
 
 // hasTakenHold reports whether a program may have written under the claim.

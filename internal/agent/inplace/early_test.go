@@ -3,9 +3,13 @@ package inplace_test
 import (
 	"context"
 	"errors"
+	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -84,6 +88,34 @@ func TestEachAnswerBelongsToTheClaimOfItsRequest(t *testing.T) {
 	if b.metric(0, "in_place_early_answers_total") == "0" {
 		t.Error("no claim was answered early")
 	}
+}
+
+// The server's first byte comes before its claim has a flow for it.
+func TestUploadsOfPromisedClaimsAreReadAndCounted(t *testing.T) {
+	const rounds, size = 60, 20 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	pool, p := b.openPool(), b.connect(0, 1)
+	answered, silent, unread := b.register(), b.register(), b.register()
+	for range rounds / 2 {
+		pool.order(tunnel.OpClaim, p, answered)
+		b.transfer(p.client, p.server, size)
+		b.transfer(p.server, p.client, 1)
+		pool.order(tunnel.OpClaim, p, silent)
+		must(p.client.Write(make([]byte, size)))
+		pool.order(tunnel.OpRelease, p, client.Coflow{})
+		must(io.CopyN(io.Discard, p.server, int64(size)))
+	}
+	b.expectCount(answered, rounds/2*(size+1))
+	b.expectCount(silent, rounds/2*size)
+	pool.order(tunnel.OpClaim, p, unread)
+	must(p.client.Write(make([]byte, size)))
+	pool.order(tunnel.OpRelease, p, client.Coflow{})
+	b.seal(unread)
+	must(io.CopyN(io.Discard, p.server, int64(size-1)))
+	b.expectActive(unread)
+	must(p.server.Read(make([]byte, 1)))
+	b.expectCount(unread, size)
+	b.expectNothingLeft()
 }
 
 // The server's agent stands still, so only an early answer can come. Its kernel must hold the server, and say where the claim begins.
@@ -218,4 +250,76 @@ func (b *testbed) control(socket syscall.Conn, set func(fd int) error) {
 	var err error
 	b.check(must(socket.SyscallConn()).Control(func(fd uintptr) { err = set(int(fd)) }))
 	b.check(err)
+}
+
+// insist repeats an order until it is taken, as a connector does. It opens a pool if it has none that works.
+func (c *claimPool) insist(order tunnel.Order) {
+	c.eventually("the order is taken", func() bool {
+		if c.pool == nil {
+			c.pool, _ = c.caller(0).OpenPool(c.ctx)
+			return false
+		}
+		_ = c.pool.Send(order) // Next then fails too.
+		answer, err := c.pool.Next()
+		if err != nil {
+			c.pool.Close()
+			c.pool = nil
+		}
+		return err == nil && answer.Kind != tunnel.Broken
+	})
+}
+
+func TestPromisedClaimsAreCountedExactlyThroughKillsAndPauses(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	coflows, moved := []client.Coflow{b.register(), b.register(), b.register()}, make([]atomic.Int64, 3)
+	var done atomic.Bool
+	var workers sync.WaitGroup
+	var connecting sync.Mutex // Otherwise one could accept another's connection.
+	connect := func() pair {
+		connecting.Lock()
+		defer connecting.Unlock()
+		return b.connect(0, 1)
+	}
+	for worker := range uint64(6) {
+		workers.Go(func() {
+			pool, p := &claimPool{testbed: b}, connect()
+			for dice := rand.New(rand.NewPCG(*seed, worker)); !done.Load(); {
+				which, sizes := dice.IntN(len(coflows)), [2]coflow.Bytes{requestSize, requestSize}
+				claim := p.claimFor(coflows[which])
+				pool.insist(tunnel.Order{Op: tunnel.OpClaim, Ticket: claim.Ticket, Local: claim.Local, Remote: claim.Remote})
+				sizes[worker%2] += coflow.Bytes(dice.IntN(5000))
+				b.transfer(p.client, p.server, sizes[0])
+				b.transfer(p.server, p.client, sizes[1])
+				moved[which].Add(int64(sizes[0] + sizes[1]))
+				switch dice.IntN(8) {
+				case 0:
+					p.close()
+					p = connect()
+				case 1, 2, 3:
+					pool.insist(tunnel.Order{Op: tunnel.OpRelease, Local: claim.Local, Remote: claim.Remote})
+				}
+			}
+			p.close()
+			pool.pool.Close()
+		})
+	}
+	awaitTraffic := func() {
+		goal := moved[0].Load() + 100_000
+		b.eventually("more has moved", func() bool { return moved[0].Load() > goal })
+	}
+	for _, host := range []int{1, 0, 1, 0} {
+		awaitTraffic()
+		b.inject(fault.KillAgent, host)()
+		awaitTraffic()
+		resume := b.inject(fault.PauseAgent, host)
+		time.Sleep(300 * time.Millisecond) // The kernel takes over meanwhile.
+		resume()
+	}
+	done.Store(true)
+	workers.Wait()
+	for i, cf := range coflows {
+		b.expectCount(cf, coflow.Bytes(moved[i].Load()))
+	}
+	b.expectNothingLeft()
 }

@@ -41,6 +41,7 @@ type fixedHeader struct {
 	// Established says that the receiving host has taken the claim up before.
 	Established bool
 	Promised    bool          // See early.go.
+	Brief       bool          // The flow is a brief lane of the cores.
 	Crowded     bool          // The sending host would have refused the claim if it had not been promised.
 	Label       clamp.Label   // This is the claim's if it is the sending host's, and else that host's last.
 	Ruler       ruler         // This measures the bytes that the sending host sends.

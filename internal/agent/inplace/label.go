@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // A claim that was answered early (early.go) can reach the other host's kernel before its agent, and so can the request that
@@ -48,6 +49,19 @@ func (s *Service) adoptLabelled(t clamp.Tuple, h header) (*connection, error) {
 		}
 	}
 	return s.adopt(t)
+}
+
+// flowBackWaits is how long the way back may have no flow. Its opening tells the judge that this host has the claim.
+const flowBackWaits = 20 * time.Millisecond
+
+// putOffFlowBack opens no flow for the server until it writes, if it mostly reads, and the judge needs nothing else of this host.
+// A short upload then costs one message that way, which opens the flow and ends it.
+func (cl *claim) putOffFlowBack(h header) {
+	c := cl.conn
+	isPaired := c.InBand() && c.Lane(coflow.Egress).TheirKey == h.Key
+	if st := c.State(); h.Brief && isPaired && !cl.isCrowded && cl.isJudged() && st.ReceivedTotal > st.AckedTotal {
+		cl.sender.awaitsBytes, cl.sender.reopenAt = true, c.service.locked.Now()+flowBackWaits
+	}
 }
 
 // checkLabel reports whether a label's claim is overdue.

@@ -53,6 +53,9 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
 		limit = ProbeCredit
 	}
+	if h.Brief {
+		s.locked.Core().Receiver.ExpectBrief(key)
+	}
 	r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
 	if err != nil {
 		cl.abort(err)

@@ -31,13 +31,14 @@ const (
 // A sender is the direction of a claim that leaves this host. If its flow fails, the sender opens another for the bytes
 // that have not been sent. So no offset has to survive a restart of either agent.
 type sender struct {
-	claim  *claim
-	awaits bool // The sender does not answer a flow of the other host, and so expects one in return.
-	stage  stage
-	isSent bool         // It is draining, and TCP has sent its last byte.
-	finDue bool         // See ending.
-	isNew  bool         // The claim has had no flow yet, under any agent.
-	marked coflow.Bytes // The core has been told that so many have been sent.
+	claim       *claim
+	awaits      bool // The sender does not answer a flow of the other host, and so expects one in return.
+	stage       stage
+	isSent      bool         // It is draining, and TCP has sent its last byte.
+	awaitsBytes bool         // It opens its first flow at reopenAt, or once it has bytes or its end to tell of.
+	finDue      bool         // See ending.
+	isNew       bool         // The claim has had no flow yet, under any agent.
+	marked      coflow.Bytes // The core has been told that so many have been sent.
 
 	flow     *outflow // The flow is nil after a failure, until reopenAt.
 	reopenAt coflow.Time
@@ -82,11 +83,16 @@ func (s *sender) follow(st clamp.State) {
 	}
 	if s.stage == draining && !s.isSent && st.Sent.Since(s.end(st)) >= 0 {
 		s.isSent = true
-		cl.conn.inject(hurryAck)
+		if !s.awaitsOnlyDone() {
+			cl.conn.inject(hurryAck)
+		}
 	}
 	if s.hidesReset(st) || s.flow != nil && s.flow.ending != s.ending(st) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
+	}
+	if s.awaitsBytes && (s.stage != open || st.Written != st.Sent) {
+		s.awaitsBytes, s.reopenAt = false, 0
 	}
 	if s.flow == nil {
 		s.open(st)
@@ -98,6 +104,12 @@ func (s *sender) follow(st clamp.State) {
 	case cl.closed && cl.Ours && cl.isJudged() && !st.Has(clamp.FinSent) && cl.conn.InBand(): // Without signals, the floor needs both ends held.
 		locked.Core().Sender.ReleaseLane(locked.Now(), f.out)
 	}
+}
+
+// awaitsOnlyDone reports whether nothing here needs to know when the last byte is sent or acknowledged.
+func (s *sender) awaitsOnlyDone() bool {
+	claims := s.claim.conn.claims
+	return s.flow != nil && s.flow.out.HasToldEnd() && claims[len(claims)-1] == s.claim
 }
 
 // announceEnd tells the other host where the flow ends, once TCP has sent all and the ACK is overdue. That host can see whether its
@@ -157,7 +169,7 @@ func (s *sender) hidesReset(st clamp.State) bool {
 func (s *sender) open(st clamp.State) {
 	cl := s.claim
 	locked := cl.conn.service.locked
-	if cl.withdrawn && !st.Has(clamp.Gone) || !cl.conn.hasCome(s.reopenAt) {
+	if cl.withdrawn && !st.Has(clamp.Gone) || cl.followsPromise() || !cl.conn.hasCome(s.reopenAt) {
 		return
 	}
 	s.reopenAt = locked.Now() + reopenPeriod
@@ -165,10 +177,12 @@ func (s *sender) open(st clamp.State) {
 		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
-		Promised: cl.Promised, Label: cl.conn.Label(), Crowded: cl.isCrowded,
+		Promised: cl.Promised, Brief: cl.Promised && s.isNew, Label: cl.conn.Label(), Crowded: cl.isCrowded,
 	}}
 	if cl.Ours {
 		h.Label = cl.Label
+	} else if h.Brief { // The judge's flow may have ended already, and would be opened again in vain.
+		h.Awaits = false
 	}
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
@@ -182,11 +196,14 @@ func (s *sender) open(st clamp.State) {
 		s.failed(err)
 		return
 	}
-	s.isNew = false
+	s.isNew, s.awaitsBytes = false, false
 	s.flow = &outflow{sender: s, out: out, from: h.From, gone: h.Gone, ending: h.ending}
 	s.flow.tenure = tenure{claim: cl, side: coflow.Egress, notify: func(now coflow.Time) { locked.Core().Sender.LookOut(now, out) }}
 	out.Owner = s.flow
 	locked.Core().Sender.SendOn(out, s.flow)
+	if h.Brief {
+		out.BeBrief()
+	}
 }
 
 // newKey draws from the IDs of tunnels, so that a coflow counts a claim as it does a tunnel.

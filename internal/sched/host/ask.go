@@ -335,6 +335,9 @@ func (s *sendScheduler) sendState(now coflow.Time, out *Outbound, kind wire.Kind
 	}
 	if out.lane != nil {
 		out.describeLane(m)
+		if out.lane.isBrief {
+			out.phase = resumed
+		}
 		s.lanes.owe(&out.flow, 0)
 	}
 	out.toldReady = out.ready

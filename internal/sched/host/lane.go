@@ -78,6 +78,8 @@ type laneEnd struct {
 
 	// These are a sender's.
 	unsent, stuck coflow.Bytes // its parts of the port's live and late
+	isBrief       bool         // See brieflane.go.
+	hasToldSize   bool         // A message has said that foretold is the flow's size.
 	dismissed     bool         // See DismissLane.
 	isStuck       bool         // TCP has not used its grants, and keeps only a segment of them.
 	receiver      uint64       // the incarnation that has heard its announcements

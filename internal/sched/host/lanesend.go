@@ -151,6 +151,7 @@ func (out *Outbound) describeLane(m *wire.Message) {
 			m.Ready = max(l.Own, l.Written)
 			if l.released {
 				m.Flags |= wire.Released
+				l.foretold, l.hasToldSize = m.Ready, true
 			}
 		}
 		if l.probeDue && m.Kind != wire.Open {

@@ -41,9 +41,10 @@ type Inbound struct {
 	naps   naps
 	Header string // from the sender's shell
 
-	phase    receivePhase
-	finished bool // every byte has arrived, so the flow waits only for Confirm
-	givenUp  bool // by its reader
+	phase      receivePhase
+	finished   bool // every byte has arrived, so the flow waits only for Confirm
+	givenUp    bool // by its reader
+	owesResume bool // See brieflane.go.
 
 	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
 	acked    coflow.Bytes // held, as the sender last heard it
@@ -125,7 +126,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.readTo = from
 	r.acks.noteRetry(now, &in.flow, wire.Begun, false)
 	r.sched.join(&in.flow)
-	if in.linked() {
+	if in.linked() && !in.owesResume {
 		r.answerOpen(now, in, sameOffset)
 	}
 	return in, nil
@@ -440,7 +441,7 @@ func (r *Receiver) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 		in.want = in.offset
 		in.fin = false
 	}
-	in.stalled = false
+	in.stalled, in.owesResume = false, false
 	m := r.sched.receiverState(in, wire.Resume)
 	m.Offset = in.offset
 	m.Incarnation = r.config.Incarnation
@@ -488,6 +489,9 @@ func (r *Receiver) review(now coflow.Time) {
 }
 
 func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
+	if in.owesResume && in.linked() && in.hasReader() {
+		r.answerOpen(now, in, true)
+	}
 	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod && r.net.meter.SpendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
 		r.net.tell(now, in.Peer, wire.Message{Key: in.Key, Kind: wire.Inquire})

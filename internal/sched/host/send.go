@@ -168,7 +168,7 @@ func (s *Sender) supply(now coflow.Time, out *Outbound, upTo coflow.Bytes, fin b
 		out.askState = trying
 	}
 	newBacklog := upTo > out.offset && out.toldReady <= out.offset
-	newEnd := fin && upTo == out.offset && !out.finSent
+	newEnd := fin && upTo == out.offset && !out.finSent && !out.mayPutOffFin(upTo)
 	if newBacklog || newEnd {
 		s.sched.scheduleAsk(out)
 	}
@@ -387,6 +387,8 @@ func (s *Sender) review(now coflow.Time) {
 		}
 		if out.usesLane() {
 			s.sched.reviewLane(now, out)
+		} else if out.fin && !out.finSent && out.mayPutOffFin(out.ready) {
+			s.sched.scheduleAsk(out)
 		}
 		out.noteIfStalled(now)
 		s.sched.refresh(now, out)
@@ -431,6 +433,7 @@ func (s *Sender) linkDown(now coflow.Time, peer coflow.Host) {
 
 // unlink voids a flow's credit, and has it opened again.
 func (s *Sender) unlink(now coflow.Time, out *Outbound, reopenAt coflow.Time) {
+	out.unlinkBrief()
 	out.dropCredit()
 	out.phase = backingOff
 	out.stalled = false

@@ -184,6 +184,8 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 		enum minimum minimum = send_minimum(number);
 		flags |= minimum == MINIMUM_ASKED ? STARVED : 0;
 		sending |= minimum == MINIMUM_GRANTED ? RAISED : 0;
+		if (!slot->lanes.terms[EGRESS].window && slot->lanes.in_band && after(slot->lanes.ready, slot->sent)) // These bytes need a flow.
+			others |= NEEDS_AGENT;
 	}
 	mark_changed(agent, number);
 	int needs = others | sending;
