@@ -220,6 +220,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Raft hears of a write before it is durable](decisions/raft-hears-of-a-write-early.md)
 - 2027-01-09 [Quotas go back at once](decisions/quotas-go-back-at-once.md)
 - 2027-01-10 [Idle connections doze](decisions/idle-connections-doze.md)
+- 2027-01-10 [TCP's window does not restart after a pause](decisions/no-restart-after-idling.md)
 - 2027-01-10 [What a grant costs an agent in place](decisions/what-a-grant-costs.md)
 - 2027-01-08 [Fresh seeds in place](measurements/fresh-seeds-in-place.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)

@@ -101,12 +101,19 @@ spec:
             - {name: state, mountPath: /var/lib/shufflefair}
             - {name: socket, mountPath: /run/shufflefair}
             - {name: bpf, mountPath: /sys/fs/bpf} # Without scheduleInPlace, the agent removes what it has pinned there.
+            {{- if .Values.scheduleInPlace }}
+            - {name: network-settings, mountPath: /host/proc/sys/net} # to keep TCP from restarting its window after a pause
+            {{- end }}
             {{- with $pods }}
             - {name: pods, mountPath: {{ dir . | quote }}, mountPropagation: HostToContainer, readOnly: true}
             {{- end }}
       volumes:
         - name: bpf
           hostPath: {path: /sys/fs/bpf}
+        {{- if .Values.scheduleInPlace }}
+        - name: network-settings
+          hostPath: {path: /proc/sys/net}
+        {{- end }}
         {{- with $pods }}
         - name: pods
           hostPath: {path: {{ dir . | quote }}, type: DirectoryOrCreate}

@@ -188,6 +188,9 @@ func (s *Service) load() {
 		log.Error("cannot schedule connections in place, so programs must use tunnels", "error", err)
 		return
 	}
+	if err := kernel.KeepWindows(); err != nil {
+		log.Warn("TCP will restart its windows after each pause, which slows shuffles in place", "error", err)
+	}
 	rememberPods(pins, n.InPlace.Pods)
 	s.kernel = kernel
 	s.identity = kernel.Identity()

@@ -114,6 +114,7 @@ func Remove(pins string) (removed bool, err error) {
 	if errors.Is(err, os.ErrNotExist) || err == nil && !isOnBPFFileSystem(pins) {
 		return false, nil
 	}
+	restoreSlowStart(pins)
 	var paths []string
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(pins, entry.Name()))

@@ -304,6 +304,7 @@ func (k *Kernel) attachIn(p *Pod) error {
 	if p.holds == nil {
 		p.holds = k.attachGentleHolds()
 	}
+	_, _ = keepWindows() // The agent warns if it cannot do that for its host.
 	return errors.Join(k.listInterfaces(p.cookie, hooks), attachAll(hooks), k.detachAllBut(p.pinPrefix(), hooks))
 }
 
