@@ -40,8 +40,8 @@ agent:
     requests: {cpu: "2", memory: 512Mi}
 
 coordinator:
-  # As many as `shufflefair init` was given.
-  replicas: 3
+  # As many as `shufflefair init` was given. Five bear one that is dead and another's crash at any moment.
+  replicas: 5
   nodeSelector: {}
   tolerations: []
   storage: 10Gi

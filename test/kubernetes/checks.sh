@@ -34,7 +34,7 @@ install_chart() {
 	kubectl create secret generic coordinators --from-file cluster/coordinators/coordinator-0/authority.pem \
 		$(for i in 0 1 2; do echo --from-file coordinator-$i.pem=cluster/coordinators/coordinator-$i/node.pem; done)
 	helm install shufflefair "$ROOT/deploy/helm" --set-file cluster=cluster/shufflefair.toml,ca=cluster/ca.pem --set image="$IMAGE" \
-		--set agent.capacity=265Mbps,agent.rackLabel=example.com/rack,agent.resources.requests.cpu=0,coordinator.resources.requests.cpu=0 \
+		--set agent.capacity=265Mbps,agent.rackLabel=example.com/rack,agent.resources.requests.cpu=0,coordinator.resources.requests.cpu=0,coordinator.replicas=3 \
 		--set "inPlace.interfaces={eth0$(test "$NETWORK" = routed || echo ,vx0)}"
 	kubectl rollout status statefulset/coordinator --timeout 180s
 	kubectl port-forward coordinator-0 7400 >forward.log 2>&1 &

@@ -1,3 +1,7 @@
+{{- $listed := len (regexFindAll `(?m)^\[\[coordinators\]\]` .Values.cluster -1) }}
+{{- if and $listed (gt (int .Values.coordinator.replicas) $listed) }}
+{{- fail (printf "the cluster's file lists %d coordinators: pass --set coordinator.replicas=%d" $listed $listed) }}
+{{- end -}}
 apiVersion: v1
 kind: Service
 metadata:
