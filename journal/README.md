@@ -56,6 +56,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [The job's own agent admits its coflows](decisions/homes.md): **superseded**
 - 2027-01-08 [A restart frees its quota's slots, and keeps its tickets](decisions/a-restart-frees-its-slots.md): **superseded**
 - 2027-01-08 [A punctual leader is given up sooner](decisions/a-punctual-leader.md)
+- 2027-01-10 [A killed or stopped leader delays calls for tens of milliseconds](decisions/a-restart-delays-nobody.md)
 - 2027-01-08 [A released claim ends in one hop](decisions/a-shorter-ending.md)
 - 2027-01-05 [Sending the leader fewer messages](decisions/sending-less.md)
 - 2027-01-05 [Requests that arrive after their retry](decisions/late-requests.md)
@@ -78,6 +79,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [No end is held back, and none is guessed](decisions/no-end-is-held-or-guessed.md)
 - 2027-01-08 [A cluster of one grows only on new ports](decisions/growing-from-one.md)
 - 2027-01-08 [Why a coordinator that returns is safe, and when it must wait](decisions/why-recovery-is-safe.md)
+- 2027-01-10 [Two of three coordinators pledge to do without the third](decisions/a-pledge-between-two.md)
 - 2027-01-05 [Rebuilding the count of a dead agent](decisions/bases-and-tails.md): **superseded**
 - 2027-01-09 [No host proves that it had no connection](decisions/no-host-proves-that-it-had-no-connection.md)
 - 2027-01-09 [Committed before it starts](decisions/committed-before-it-starts.md)

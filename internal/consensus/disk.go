@@ -10,7 +10,7 @@ import (
 type HardState struct {
 	Term, Vote uint64
 	Commit     uint64 // This may lag, since it is not worth a write of its own.
-	// Witnesses may hold a shutdown notice that the member gave at the wall time Left. See shutdown.go.
+	// Witnesses may hold a shutdown notice that the member gave at the wall time Left, or a pledge if that is zero. See shutdown.go and pledge.go.
 	Witnesses []Member
 	Left      time.Time
 }

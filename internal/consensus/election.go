@@ -167,6 +167,7 @@ func (n *Node) leaderResigned(term uint64) {
 // to wait for its silence. A mistake costs nothing unless a majority makes it, since the others refuse this member's pre-vote.
 func (n *Node) Refused(now coflow.Time, by Member) {
 	n.setTime(now)
+	n.refusedBy, n.refusedAt = by, n.running
 	if n.raft != nil && n.leading == nil && n.leader != raft.None && n.Leader() == by {
 		n.goneTerm, n.goneUntil = n.log.state.Term, n.running+lateGap
 		n.standAt = n.running

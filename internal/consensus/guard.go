@@ -56,6 +56,8 @@ type guard struct {
 	horizon *horizon // nil until one is proved
 	saving  bool     // The third step has begun.
 
+	pledged *Answer // the last that has repeated a pledge of this member's
+
 	calledAt map[string]bool // the addresses at which the others have reached this process
 	copies   poll            // only for its answers, which are those that mayBeCopy has set aside
 
@@ -80,6 +82,9 @@ func (n *Node) receiveGuarded(m Message) {
 	g := n.guard
 	switch {
 	case m.Answer != nil:
+		if m.Answer.Pledge != nil {
+			g.pledged = m.Answer
+		}
 		n.takeAnswer(m)
 		g.members = Merge(g.members, m.Answer.Members, m.Answer.Latest.Voters)
 		n.recover()
@@ -153,6 +158,9 @@ func (n *Node) proveHorizon(self Answer, heard []Answer) (horizon, error) {
 	}
 	if notice := witnessed(heard); notice != nil {
 		return horizon{max(h.term, notice.Term), notice.Last}, nil
+	}
+	if pledged, proved := n.pledged(heard, h); proved {
+		return pledged, nil
 	}
 	if n.cfg.TrustDisk && self.Last != (Position{}) {
 		return horizon{self.Term, self.Last}, n.awaitNoticeExpiry(heard)
@@ -310,6 +318,7 @@ func (n *Node) rejoin(term uint64) {
 		n.log.vote(max(term, n.log.state.Term), n.id)
 	}
 	n.log.state.Witnesses = nil
+	n.inheritPledge(n.guard.pledged)
 	n.guard.saving = true
 	n.log.whenDurable(func() {
 		if n.guard != nil {

@@ -15,7 +15,8 @@ const answerLife = 2 * ElectionTimeout
 
 // An Inquiry asks a member how far it has come. It is answered in every phase.
 type Inquiry struct {
-	Asked coflow.Time // on the asker's clock
+	Asked     coflow.Time // on the asker's clock
+	Withdraws bool        // The asker takes back any Pledge.
 }
 
 // An Answer is the reply to an Inquiry.
@@ -28,8 +29,9 @@ type Answer struct {
 	Refounded   bool   // This is the sender's first run since an operator made its disk the whole cluster's.
 	Trusted     bool   // An operator has said that the disk with which the sender started is current.
 
-	Nonce  Nonce           // The asker cites this if it gives a shutdown notice.
+	Nonce  Nonce           // The asker cites this if it gives a shutdown notice or a pledge.
 	Notice *ShutdownNotice // of the asker's previous run, or of its present one
+	Pledge *Pledge         // that the sender holds of the asker, in whichever run
 
 	received coflow.Time
 }
@@ -40,11 +42,15 @@ func (n *Node) answer(from *peer, m Message) {
 		n.raft.ReportSnapshot(RaftID(from.Name), raft.SnapshotFailure)
 		n.raft.ReportUnreachable(RaftID(from.Name))
 	}
+	if m.Inquiry.Withdraws {
+		n.takeWithdrawal(from)
+	}
 	a := n.describe()
 	a.Address = m.To.Address // The configuration may have another way to write it.
 	a.Asked = m.Inquiry.Asked
-	a.Nonce = Nonce{from.runs, n.now}
+	a.Nonce = Nonce{Runs: from.runs, Withdrawals: from.withdrawals, Issued: n.now}
 	a.Notice = from.noticeToRepeat(n.now, n.log.latest.Index)
+	a.Pledge = from.pledgeToRepeat(n.now, n.log.latest.Index)
 	n.send(m.From, Message{ReplyTo: m.Incarnation, Answer: &a})
 }
 

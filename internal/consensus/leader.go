@@ -106,6 +106,7 @@ func (n *Node) tickLeader() {
 		l.transferee = raft.None
 	}
 	n.transferWhenIdle()
+	n.pledgeIfOneIsAbsent()
 }
 
 // countFollowers returns how many other voters answer, and how many of those also get the entries that wait for them.

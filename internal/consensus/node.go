@@ -34,6 +34,7 @@ type Node struct {
 	log storage
 	out Output
 
+	began   coflow.Time // when the run did
 	now     coflow.Time // the monotonic clock, for bounds on which safety rests
 	running coflow.Time // the same without this member's own pauses, for judging the others' silence
 
@@ -45,6 +46,11 @@ type Node struct {
 	election
 	leading       *leaderState // nil unless this member is the leader
 	starvingUntil coflow.Time  // This member does not stand before then, since its entries have not been getting through.
+
+	pledge         *ownPledge  // nil unless this member is bound by one
+	noPledgeBefore coflow.Time // on the running clock
+	refusedBy      Member      // as of the last call of Refused
+	refusedAt      coflow.Time
 
 	memo       Memo
 	memoRoster Roster     // the roster that reviseMemo saw last
@@ -61,6 +67,7 @@ type Node struct {
 // A peer is what a member remembers of another for the length of its own run.
 type peer struct {
 	Member
+	heardAt coflow.Time // on the running clock
 	// The peer's latest request for a vote was for this term, and came from this incarnation, at this time on its clock.
 	campaignTerm, campaigner uint64
 	campaignAsked            coflow.Time
@@ -74,7 +81,7 @@ type peer struct {
 // New starts a member from its disk, whose entries must follow its snapshot. The caller restores the state machine
 // from that snapshot.
 func New(now coflow.Time, cfg Config, disk Disk) *Node {
-	n := &Node{cfg: cfg, id: RaftID(cfg.Self.Name), now: now, peers: map[uint64]*peer{}, applied: disk.Snapshot.Index}
+	n := &Node{cfg: cfg, id: RaftID(cfg.Self.Name), began: now, now: now, peers: map[uint64]*peer{}, applied: disk.Snapshot.Index}
 	n.log.load(disk)
 	n.refounded = n.log.state.Vote == Refounded
 	n.trusted = cfg.TrustDisk && n.log.last != Position{}
@@ -106,6 +113,9 @@ func (n *Node) Due() coflow.Time {
 	case n.raft != nil:
 		wait = n.electionDue() - n.running
 	}
+	if n.pledge != nil && n.raft != nil {
+		wait = min(wait, n.pledge.askAt-n.now)
+	}
 	return n.now + min(max(wait, 0), heartbeatPeriod)
 }
 
@@ -122,6 +132,7 @@ func (n *Node) Tick(now coflow.Time) {
 	case n.raft != nil:
 		n.tickElection()
 	}
+	n.tickPledge()
 	n.advance()
 }
 
@@ -132,6 +143,7 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 		return
 	}
 	from := n.peer(m.From)
+	from.heardAt = n.running
 	if n.guard != nil {
 		n.guard.calledAt[m.To.Address] = true
 	}
@@ -149,12 +161,18 @@ func (n *Node) Receive(now coflow.Time, m Message) {
 	case n.shutdown != nil && m.Answer != nil:
 		n.shutdown.take(n.now, m)
 		n.tickShutdown()
+	case n.raft != nil && m.Answer != nil:
+		n.takeHoldersAnswer(from, m.Answer)
+	case n.raft != nil && m.Pledge != nil:
+		n.takePledge(from, m.Pledge)
+	case n.ignores(from.Name):
 	case n.raft != nil && m.Resigned != 0:
 		n.leaderResigned(m.Resigned)
 	case n.raft != nil && m.Raft != nil:
 		n.receiveRaft(from, m)
 	}
 	n.checkCaller(m)
+	n.tickPledge()
 	n.advance()
 }
 
@@ -223,7 +241,7 @@ func (n *Node) Status() Status {
 	if len(s.Members) == 0 {
 		s.Members = n.cfg.Members
 	}
-	if err := cmp.Or(n.Problem(), n.checkForeigners()); err != nil {
+	if err := cmp.Or(n.Problem(), n.checkForeigners(), n.checkPledge()); err != nil {
 		s.Problem = err.Error()
 	}
 	return s

@@ -38,8 +38,9 @@ type ShutdownNotice struct {
 
 // A Nonce ties a notice to an Answer from its witness, so that a notice which is delayed cannot outlive the next run.
 type Nonce struct {
-	Runs   uint64      // how many runs of the asker the witness had seen
-	Issued coflow.Time // on the witness's clock
+	Runs        uint64      // how many runs of the asker the witness had seen
+	Withdrawals uint64      // and how many of its withdrawals of a pledge
+	Issued      coflow.Time // on the witness's clock
 }
 
 // A witnessState is what a witness remembers of one other member.
@@ -47,6 +48,8 @@ type witnessState struct {
 	incarnation uint64 // of its latest inquiry
 	runs        uint64 // rises whenever the incarnation changes
 	notice      *ShutdownNotice
+	pledge      *Pledge
+	withdrawals uint64
 }
 
 // noteIncarnation takes the incarnation that sent an inquiry, and reports whether the member has restarted.
@@ -97,12 +100,15 @@ func (n *Node) awaitNoticeExpiry(heard []Answer) error {
 	if len(state.Witnesses) == 0 || slices.ContainsFunc(state.Witnesses, func(w Member) bool { return answerOf(heard, w.Name) != nil }) {
 		return nil
 	}
-	remaining := NoticeLife*9/8 - max(n.cfg.Started.Sub(state.Left), 0)
+	remaining, given := NoticeLife*9/8, "pledge"
+	if !state.Left.IsZero() {
+		remaining, given = remaining-max(n.cfg.Started.Sub(state.Left), 0), "shutdown notice"
+	}
 	if n.now-n.guard.began > remaining {
 		return nil
 	}
-	return fmt.Errorf("its shutdown notice is still valid at %s; it starts when one of them answers, or else at %s",
-		Names(state.Witnesses), n.cfg.Started.Add(remaining).Format(time.TimeOnly))
+	return fmt.Errorf("its %s is still valid at %s; it starts when one of them answers, or else at %s",
+		given, Names(state.Witnesses), n.cfg.Started.Add(remaining).Format(time.TimeOnly))
 }
 
 // A shutdown is the last phase of a member that stops gracefully.
@@ -129,6 +135,9 @@ func (n *Node) Leave(now coflow.Time, wall time.Time) {
 			last = committed
 		}
 		n.stopLeading()
+	}
+	if n.pledge != nil { // The next run must hear of the pledge, so it may have no other witness.
+		voters = []Member{n.cfg.Self, n.pledge.holder}
 	}
 	n.Halt(errStopped)
 	if needed {

@@ -4,7 +4,7 @@
 //
 // The protocol is go.etcd.io/raft's. This package adds what that library leaves to its user: when to stand for
 // election (election.go, patience.go), what waits for the disk (storage.go), and a guard that keeps a member out of Raft until its
-// disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go). What only a leader does is in leader.go.
+// disk is known to be current (guard.go, inquiry.go, growth.go, origin.go, moves.go, shutdown.go, pledge.go). What only a leader does is in leader.go.
 //
 // The reasons are in journal/decisions/the-raft-library.md, journal/decisions/failover.md,
 // journal/decisions/forgetful-members.md and journal/decisions/coming-back.md.
@@ -87,7 +87,7 @@ type Snapshot struct {
 }
 
 // A Message goes from one member to another. It may be lost, delayed, repeated or overtaken.
-// Exactly one of Raft, Resigned, Inquiry, Answer, Fetch, Copy and Notice is set.
+// Exactly one of Raft, Resigned, Inquiry, Answer, Fetch, Copy, Notice and Pledge is set.
 type Message struct {
 	From, To Member
 	// Incarnation is the sender's. ReplyTo, unless zero, is the only incarnation of the recipient that may act on it.
@@ -107,6 +107,7 @@ type Message struct {
 	Fetch   *Fetch
 	Copy    *Copy
 	Notice  *ShutdownNotice
+	Pledge  *Pledge
 }
 
 // A Vouching says whether a leader's application vouches for the log. Unlike an entry, it gets through while the log is stalled.

@@ -27,7 +27,7 @@ A failover may lose one second of a count. A leader whose disk or planner stalls
 | 0, or the saved figure, beside a flag. | A caller that misses the flag has a wrong count. |
 | **-1, the reason, and the saved figure in another field.** | Chosen. |
 
-We first withheld counts during every term's first reports. Ordinary failovers then showed -1 to jobs for a moment, and three tests of the coordinator met it. So after a leader that vouched, a call still waits for those reports, for 1.5 s of the term at most.
+We first withheld counts during every term's first reports. Ordinary failovers then showed -1 to jobs for a moment, and three tests of the coordinator met it. So after a leader that vouched, a call still waits for those reports, for 1.5 s of the term at most. Since 2027-01-10 it does so [only after a long gap](a-restart-delays-nobody.md).
 
 ## The rule
 

@@ -31,7 +31,7 @@ A coflow with a doubt, or with no connection at all, still waits the 3 s. A tick
 | option | result |
 | --- | --- |
 | A fixed, shorter timeout. | Not built. A CPU quota stops a process for up to 100 ms again and again, and busy cores add to that. |
-| Stand as soon as the leader's connection breaks. | Not built. A pause or a cut breaks none. |
+| Stand as soon as the leader's connection breaks. | Not built. A pause or a cut breaks none. [Built later,](a-restart-delays-nobody.md) for kills. |
 | A timeout that follows the mean and variance of the gaps. | Not built. Stalls are rare and long, so neither predicts them. |
 | **150 ms once no gap has exceeded 50 ms for 10 s, and otherwise 250.** | Chosen. |
 

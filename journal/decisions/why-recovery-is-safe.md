@@ -16,7 +16,7 @@ Raft is safe if every member follows two rules. It votes at most once in a term,
 A returning member therefore looks for a **horizon**: a term and a log position that bound every vote and acknowledgement of its own on which others may still rely.
 Once it has a horizon, it copies a log that reaches that position, adopts that term, and marks its vote in that term as used. It saves all of this, and only then starts Raft.
 
-There are three ways to prove a horizon.
+There are four ways to prove a horizon.
 
 **1. Every other member answers.** A vote matters only to its candidate, which saved the term before it asked. An acknowledgement matters only to the leader and to the majority that committed the entry.
 If all of those have answered, the highest term and the newest log among the answers are a horizon.
@@ -35,6 +35,8 @@ That notice is exactly its horizon, provided that the member has not taken part 
 - All of them must repeat it. Proofs 1 and 2 each ask at least one of them, so a restart that used those proofs has used up the notice too.
 - A change of membership needs at least one of them, and cancels the notice.
 - `--trust-disk` needs no proof, so it waits until one of them answers or the notice has expired by the wall clock.
+
+**4. Another member repeats its pledge.** Of three members, two may have [pledged to each other](a-pledge-between-two.md) to ignore the third.
 
 ## When the cluster has grown
 
@@ -77,7 +79,7 @@ Take five members after a power cut, with E dead. A, B, C and D have the same lo
 
 The four disks are identical in both histories. In the second, going on would lose acknowledged entries, although only a minority of the disks is old. A mark of a clean shutdown does not help, because an old copy can carry one too.
 
-With three members, suppose that B crashes while C is absent. A cannot know whether B and C elected a leader without it, just before B's disk was rolled back.
+With three members, suppose that B crashes while C is absent, before it has pledged. A cannot know whether B and C elected a leader without it, just before B's disk was rolled back.
 
 Nothing that A and B keep, on disk or in memory, settles that, even if only B's process has crashed. Take an image of both machines at that moment, with their memory and clocks. Let B restart and C return, and commit more entries.
 Then let C be absent again, and rewind both machines to the images. They cannot tell this from the first time. Waiting loses nothing, since C has those entries, and going on would lose them.

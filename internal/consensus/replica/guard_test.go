@@ -213,3 +213,25 @@ func heeds(n, sender *node, term uint64) (heeded bool) {
 	})
 	return heeded
 }
+
+// C10
+func TestTwoMembersSurviveCrashesOnceTheThirdHasBeenDeadForAWhile(t *testing.T) {
+	withLeader(t, 3, func(c *cluster, leader *node, others []*node) {
+		dead := others[1]
+		c.stop(dead)
+		time.Sleep(consensus.PledgeAfterRefusals + time.Second)
+		for _, crash := range []func(){func() { c.stop(leader) }, func() { c.wipe(others[0]) }} {
+			crash()
+			time.Sleep(time.Second)
+			c.start(slices.DeleteFunc(c.except(dead), func(n *node) bool { return n.Replica != nil })...)
+			c.put("with two")
+			time.Sleep(time.Second)
+		}
+		c.start(dead)
+		c.converge()
+		c.stop(leader)
+		c.put("with the third")
+		c.start(leader)
+		c.expect("first", "with two", "with two", "with the third")
+	})
+}

@@ -39,3 +39,5 @@ C10 is therefore listed as an open bug, and not as a limit.
 **Later.** The part that no system could lift is now the limit C140, with `TestAfterAPowerCutFourOfFiveWaitForTheFifthAndLoseNothing`. C10 is only the quick restart.
 
 **Mended** since, by [the first idea with a witness that is fixed beforehand](../../decisions/a-crash-in-the-same-boot.md). That could [lose entries](a-crash-record-lost-entries.md), and was undone on 2027-01-09. C10 is open again.
+
+**Narrowed** on 2027-01-10 by [pledges](../../decisions/a-pledge-between-two.md), which are the table's last idea with minutes in place of seconds.
