@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -101,6 +102,20 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 // IsReleased reports whether the operator has released a host's unclaimed connections, or has removed the host.
 func (l *Locked) IsReleased(h coflow.Host) bool {
 	return l.directory.Host(h).Released || l.directory.IsRevoked(h)
+}
+
+// Entry returns what the directory says of a host.
+func (l *Locked) Entry(h coflow.Host) wire.HostEntry { return l.directory.Host(h) }
+
+// ModeOf returns the mode that a host's kernel is to have while its agent is absent. It is 0 if this host's directory may be out of date.
+func (l *Locked) ModeOf(h coflow.Host) coflow.Mode {
+	switch {
+	case !l.core.HasLease():
+		return 0
+	case l.IsReleased(h):
+		return coflow.Observe
+	}
+	return cmp.Or(l.directory.Settings.On(l.directory.Host(h).Mode).Mode, coflow.Enforce)
 }
 
 // IsRemoved reports whether a host has left the cluster.

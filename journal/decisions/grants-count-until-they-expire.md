@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: current, but for how the floor is shared, which is [superseded](a-dead-agent-is-an-expired-lease.md)
 
 Figures are emulated, on ports of 80 Mbps and shared cores. Each is one run.
 

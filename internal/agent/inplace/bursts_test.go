@@ -36,6 +36,32 @@ func (b *testbed) expectPeakUnder(most float64, span time.Duration, pairs []pair
 	}
 }
 
+// expectPayloadUnder is expectPeakUnder for what the clients' TCP sends for the first time, since only that takes grants.
+func (b *testbed) expectPayloadUnder(most float64, span time.Duration, pairs []pair, size coflow.Bytes) {
+	b.Helper()
+	time.Sleep(200 * time.Millisecond) // The heartbeats run out.
+	go func() {
+		for _, p := range pairs {
+			p.client.Write(make([]byte, size))
+		}
+	}()
+	var meter netns.Meter
+	peak := 0.0
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		began, sent := time.Now(), coflow.Bytes(0)
+		for _, p := range pairs {
+			sent += netns.Sent(p.client)
+		}
+		if rate, full := meter.Add(began, sent, 100*time.Millisecond); full {
+			peak = max(peak, float64(rate/capacity))
+		}
+	}
+	b.Logf("the clients sent %.0f%% of a port in the busiest 100 ms", 100*peak)
+	if peak > most {
+		b.Errorf("that is over %.0f%%", 100*most)
+	}
+}
+
 func (b *testbed) expectEachServerToRead(pairs []pair, size coflow.Bytes) {
 	b.Helper()
 	for _, p := range pairs {
@@ -101,7 +127,8 @@ func TestConnectionsThatStartWithNoAgentKeepToTheFloorAndSurvive(t *testing.T) {
 		}
 	}
 	restarts := []func(){b.inject(fault.KillAgent, 0), b.inject(fault.KillAgent, 1)}
-	b.expectPeakUnder(0.5, 4*time.Second, pairs, size)
+	const standing = 0.025 // The agents had granted so much in advance.
+	b.expectPayloadUnder(floorOfPort+floorBucket+standing, 4*time.Second, pairs, size)
 	for _, restart := range restarts {
 		restart()
 	}

@@ -186,7 +186,7 @@ func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	before, began := total(), time.Now()
 	time.Sleep(span)
-	floor := capacity * coflow.Rate(coflow.DefaultSettings().Slice*2/3)
+	floor := capacity * floorOfPort
 	part := (total() - before) / float64(floor.Over(time.Since(began)))
 	t.Logf("the connections got %.0f%% of the floor", 100*part)
 	if part < 0.9 {

@@ -24,7 +24,7 @@
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
-//	floor.go                           what an agent does while the other one is absent
+//	floor.go, knock.go                 what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
 //	older.go                           those that were opened before the agent
 //	owner.go, cgroups.go               whose those are
@@ -54,7 +54,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -102,8 +104,12 @@ type Service struct {
 	reservations map[clamp.Tuple]*Reservation
 	unclaimedState
 	billing         billing
-	floor           coflow.Rate // Each connection gets this much while either of its agents is absent.
-	lastNote        uint32      // This is the highest key that a claim's note has had.
+	floor           lane.Floor
+	floorUse        lane.FloorUse
+	busyAtFloor     int // So many of the connections at the floor have moved lately.
+	knocks          map[coflow.Host]knock
+	knocking        chan wire.HostEntry
+	lastNote        uint32 // This is the highest key that a claim's note has had.
 	wheel           timingWheel
 	changed         []uint32 // scratch for Collect
 	renewedAt       coflow.Time
@@ -162,6 +168,8 @@ func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 		reservations: map[clamp.Tuple]*Reservation{},
 		billing:      billing{due: map[coflow.Source]coflow.Bytes{}},
 		welcomes:     welcomes{map[route]welcome{}, map[coflow.Host]coflow.Time{}},
+		knocks:       map[coflow.Host]knock{},
+		knocking:     make(chan wire.HostEntry, mostKnocks),
 		running:      make(chan struct{}),
 		adopted:      make(chan struct{}, 1),
 		loaded:       make(chan struct{}),
@@ -203,6 +211,7 @@ func (s *Service) load() {
 	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
 		return n.InPlace.UnclaimedPorts.Contains(port) || n.InPlace.Pods != "" && (n.TunnelPorts.Contains(port) || port == n.InPlace.Probe())
 	})
+	kernel.SetProbePort(n.InPlace.Probe())
 	kernel.Intercept(n.InPlace.UnclaimedPorts.Contains)
 	log.Info("scheduling connections in place", "interfaces", n.InPlace.Interfaces, "pins", pins)
 }
@@ -302,6 +311,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.kernel.StopWaiting()
 	helpers.Go(func() { s.serveProbes(ctx) })
 	helpers.Go(s.listen)
+	helpers.Go(func() { s.knockAtHosts(ctx) })
 	helpers.Go(func() { s.restartBBR(ctx) })
 	for clock.Pause(ctx, sweepPeriod) {
 		idle := false
@@ -322,26 +332,6 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) listen() {
 	for s.kernel.Wait() == nil {
 		s.agent.WithLock(func() {})
-	}
-}
-
-// renewHeartbeat keeps the kernel from taking over. If it did, that must cost no work for each connection, or an
-// agent that was late once would be late again. See journal/bugs/in-place/a-late-agent-made-itself-later.md.
-func (s *Service) renewHeartbeat() {
-	settings, _ := s.locked.Core().Terms()
-	floor := s.locked.Core().Kernel.Floor()
-	if settings.Mode == coflow.Observe { // Then the floor may not hold a connection back.
-		floor = clamp.UnheldFloor
-	}
-	s.floor = floor / coflow.Rate(max(len(s.byNumber), 1))
-	if s.locked.IsReleased(s.node.Self.Number) { // The kernel goes on intercepting once this agent has stopped.
-		floor = clamp.UnheldFloor
-	}
-	now := s.locked.Now()
-	s.renewedAt = now
-	expired := s.kernel.Heartbeat(now+heartbeat, floor, len(s.byNumber))
-	if expired < clock.Now() && len(s.byNumber) > 0 {
-		s.locked.Core().Kernel.WasAbsent(now)
 	}
 }
 

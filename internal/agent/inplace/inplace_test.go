@@ -197,7 +197,7 @@ func TestAnAbsentAgentBreaksNothing(t *testing.T) {
 				restarts = append(restarts, b.inject(fault.KillAgent, host))
 			}
 			b.await(200*coflow.KB, streams...) // Probes alone would not move that much.
-			b.expectLoadsUnder(coflow.DefaultSettings().Slice)
+			b.expectLoadsUnder(2 * floorOfFlow * withSignals)
 			for _, restart := range restarts {
 				restart()
 			}

@@ -64,6 +64,7 @@ func (t *tenure) Look() lane.State {
 		for stage, limit := range l.Limits {
 			s.Limits[stage] = s.Moved + coflow.Bytes(limit.Since(seq))
 		}
+		s.FloorUntil = l.FloorUntil
 		s.Segment, s.Unit, s.InBand, s.Key = l.Segment, l.Unit, l.inBand, l.TheirKey
 	}
 	if uint32(l.Gossip>>32) == uint32(t.claim.ticket.Coflow) {

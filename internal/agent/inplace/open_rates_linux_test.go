@@ -119,23 +119,3 @@ func TestATenantsHandshakesKeepToTheirShare(t *testing.T) {
 		t.Errorf("%d connections were opened in %v", len(pairs), took)
 	}
 }
-
-func TestIdleConnectionsLeaveTheFloorToABusyOne(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "RF5", Symptom: "of the floor", Parallel: true}) {
-		return
-	}
-	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
-	var p pair
-	for range 10 {
-		p = b.claim(b.connect(0, 1), cf)
-	}
-	b.transfer(p.client, p.server, 1)
-	b.inject(fault.KillAgent, 0)
-	time.Sleep(200 * time.Millisecond) // The heartbeat runs out.
-	const size = 200 * coflow.KB
-	floor := capacity * coflow.Rate(coflow.DefaultSettings().Slice*2/3)
-	if part := floor.Time(size).Seconds() / b.transfer(p.client, p.server, size).Seconds(); part < 0.5 {
-		t.Errorf("it got %.0f%% of the floor", 100*part)
-	}
-}

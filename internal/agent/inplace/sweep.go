@@ -87,8 +87,7 @@ func (s *Service) sweep() {
 	for _, c := range s.wheel.advanceTo(s.locked.Now()) {
 		c.visit()
 	}
-	s.kernel.CountAtFloor(s.stats.AtFloor)
-	s.locked.Core().Kernel.KeepRoomForFloor(s.locked.Now(), s.floor*coflow.Rate(s.stats.AtFloor))
+	s.fundFloor()
 }
 
 func (c *connection) visit() {

@@ -119,7 +119,7 @@ func TestLoansKeepToThePort(t *testing.T) {
 	}
 }
 
-// The floor is 667 KB a second here, which is what a connection gets if that agent is dead.
+// The floor is 2 MB a second here, which is what a connection gets if that agent is dead.
 func TestAConnectionTowardsAPausedAgentGetsTheFloor(t *testing.T) {
 	testenv.Long(t)
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent} {

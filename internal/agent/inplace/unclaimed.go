@@ -167,7 +167,8 @@ func (c *connection) followTenant() {
 }
 
 func (cl *claim) isOverdue() bool {
-	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && cl.conn.service.locked.Now() >= cl.beganAt+overdueAfter
+	s := cl.conn.service
+	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && (s.locked.Now() >= cl.beganAt+overdueAfter || s.wasBare(cl.Peer))
 }
 
 // failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.

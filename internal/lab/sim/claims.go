@@ -18,6 +18,8 @@ const (
 	unsettledRest = 100 * time.Millisecond
 	heartbeat     = 100 * time.Millisecond
 	reopenPeriod  = 100 * time.Millisecond
+	busyFor       = 2 * lane.FloorWindow
+	busyPerSweep  = 64
 	pausedAfter   = 2500 * time.Millisecond
 )
 
@@ -35,6 +37,7 @@ type claim struct {
 
 	marked, countedFrom coflow.Bytes
 	movedAtVisit        coflow.Bytes
+	busyUntil           coflow.Time
 	visitAt, reopenAt   coflow.Time
 	isPrompted          bool
 	promptFlags         signalFlags
@@ -46,7 +49,7 @@ func (m *machine) ticketOf(s *socket) coflow.Ticket { return m.tickets.of(s.key.
 func (m *machine) sweep() {
 	k := &m.kernel
 	k.sockets = slices.DeleteFunc(k.sockets, func(s *socket) bool { return s.ended })
-	atFloor := 0
+	k.use.Connections, k.use.Credit, k.wereBusy, k.busy = 0, 0, k.busy, 0
 	for _, s := range k.sockets {
 		m.probeShutWindow(s)
 		switch {
@@ -61,25 +64,22 @@ func (m *machine) sweep() {
 			m.transmit(s)
 			m.probeWindow(s)
 		}
-		if s.floorFrom != 0 {
-			atFloor++
-		}
+		m.noteFloorUse(s)
 	}
 	if m.running() {
 		m.renewHeartbeat()
-		k.leftToFloor = atFloor
-		m.core.Kernel.KeepRoomForFloor(m.local, k.floor*coflow.Rate(atFloor))
+		m.fundFloor()
 	}
 	m.after(sweepPeriod, m.sweep)
 }
 
 func (m *machine) renewHeartbeat() {
 	k := &m.kernel
-	if k.expires < m.local && len(k.sockets) > 0 {
-		m.core.Kernel.WasAbsent(m.local)
+	if k.expires < m.local {
+		m.fundFloor()
 	}
 	k.connections = max(len(k.sockets), 1)
-	k.floor = m.core.Kernel.Floor() / coflow.Rate(k.connections)
+	k.floor = m.core.Kernel.Floor()
 	k.expires = m.local + heartbeat
 }
 
@@ -94,12 +94,17 @@ func (m *machine) visit(s *socket) {
 	switch absent := s.paired && !s.gone && (silence > pausedAfter || !l.stands()); {
 	case absent:
 		if s.floorFrom == 0 {
-			s.floorFrom = m.local
+			s.floorFrom, s.busyUntil = m.local, m.now+busyFor
 		}
 		s.visitAt = m.now + unsettledRest
 		if hasMoved {
-			s.visitAt = m.now + sweepPeriod
+			s.busyUntil = m.now + busyFor
 			m.core.Coflows.MovedAtFloor(m.local, m.ticketOf(s))
+		}
+		if hasMoved {
+			s.visitAt = m.now + sweepPeriod
+		} else if m.now < s.busyUntil {
+			s.visitAt = m.now + min(sweepPeriod*coflow.Time(1+m.kernel.wereBusy/busyPerSweep), unsettledRest)
 		}
 		m.prompt(s, 0)
 		if max(s.ready, s.written) > s.moved {

@@ -8,14 +8,10 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
-// This file follows lane.h, budget.h, floor.h and minimum.h in package clamp, and its functions have the same names. Change both together.
+// This file follows lane.h, budget.h and minimum.h in package clamp, and its functions have the same names. Change both together.
 
 const (
-	floorStep    = 10 * time.Millisecond
-	floorDepth   = 200 * time.Millisecond
 	mostReach    = 32 << 20
-	unheardWait  = 4 * time.Second
-	aloneLinger  = 500 * time.Millisecond
 	minimumLasts = 100 * time.Millisecond
 	minimumPart  = 50
 	minimumDepth = 300 * time.Millisecond
@@ -33,11 +29,13 @@ type kernel struct {
 	budgets    [lane.Stages]budget
 	lendsUntil coflow.Time
 	expires    coflow.Time // The agent counts as absent from then on.
-	floor      coflow.Rate // of one connection
+	floor      lane.Floor
+	floorPorts [2]floorPort
 
-	connections, leftToFloor int
-	lotsPaidAt               [lane.Stages]coflow.Time
-	minimumPaidAt            [2]coflow.Time
+	connections    int
+	use            lane.FloorUse
+	busy, wereBusy int // of those at the floor, in this sweep and the last
+	minimumPaidAt  [2]coflow.Time
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
@@ -122,88 +120,6 @@ func (b *budget) grant(s *socket, stage lane.Stage, urgency int, n coflow.Bytes,
 func (m *machine) countPassed(s *socket, stage lane.Stage, n coflow.Bytes) {
 	if s.terms.Window > 0 {
 		m.kernel.budgets[stage].passed += n
-	}
-}
-
-func (m *machine) floorBegins(s *socket) coflow.Time {
-	if s.floorFrom != 0 {
-		return s.floorFrom
-	}
-	return m.kernel.expires
-}
-
-func (m *machine) isAtFloor(s *socket) bool { return m.local > m.floorBegins(s) }
-
-func (m *machine) isAlone(s *socket) bool {
-	return !s.inBand && (m.isAtFloor(s) || m.local < s.aloneUntil)
-}
-
-func (m *machine) needsNoCredit(s *socket) bool {
-	return s.pingedAt != 0 && m.local > max(s.pingedAt, m.floorBegins(s))+unheardWait
-}
-
-func (m *machine) takeFloor(stage lane.Stage, n coflow.Bytes, isDue bool) bool {
-	k := &m.kernel
-	rate := k.floor * coflow.Rate(max(k.leftToFloor, 1))
-	if m.local > k.expires {
-		rate = k.floor * coflow.Rate(k.connections)
-	}
-	next := max(k.lotsPaidAt[stage], m.local-floorDepth) + max(rate, coflow.Rate(n)).Time(n)
-	if k.lotsPaidAt[stage] > m.local || !isDue && next > m.local-floorDepth/2 {
-		return false
-	}
-	k.lotsPaidAt[stage] = next
-	return true
-}
-
-func (m *machine) payFloor(s *socket, stage lane.Stage) {
-	k := &m.kernel
-	if stage == lane.Credit && s.moved-s.limits[stage] > segment {
-		s.inBand = false
-	}
-	to := s.ready
-	switch {
-	case stage == lane.Credit && !s.inBand:
-		to, s.aloneUntil = lane.Unlimited, m.local+aloneLinger
-	case stage == lane.Send && m.needsNoCredit(s):
-		to = min(to, max(s.edge, s.moved+segment))
-	case stage != lane.Ask:
-		to = min(to, s.limits[stage-1])
-	}
-	deepest, savedFor := k.floor.Over(floorDepth), m.local-max(s.floorPaidAt[stage], m.floorBegins(s))
-	isCrowded := deepest < segment
-	furthest, most := s.moved+segment, (k.floor*coflow.Rate(k.connections)).Over(floorDepth)+1
-	if !isCrowded {
-		savedFor = min(savedFor, floorDepth)
-		furthest, most = furthest+deepest, k.floor.Over(savedFor)
-	}
-	from, saved := max(s.limits[stage], s.moved), k.floor.Over(savedFor)
-	wanted := min(to, furthest) - from
-	if isCrowded && stage == lane.Ask {
-		s.limits[stage] = max(s.limits[stage], from+wanted)
-		return
-	}
-	n := min(wanted, most)
-	if n <= 0 || n < wanted && savedFor < floorStep || !m.takeFloor(stage, n, n <= saved) {
-		return
-	}
-	s.floorPaidAt[stage] = m.local
-	if n < saved && !isCrowded && furthest > to {
-		s.floorPaidAt[stage] -= min(k.floor.Time(saved-n), savedFor)
-	}
-	m.raise(s, stage, from+n)
-}
-
-func (m *machine) expireGrants(s *socket) {
-	if !m.isAtFloor(s) || s.floorPaidAt[lane.Send] >= m.floorBegins(s) {
-		return
-	}
-	s.floorPaidAt[lane.Send] = m.floorBegins(s)
-	kept := s.moved + segment*3/2
-	s.limits[lane.Send] = min(s.limits[lane.Send], kept)
-	if max(s.limits[lane.Ask], s.limits[lane.Credit]) > kept {
-		s.epoch++
-		s.limits[lane.Ask], s.limits[lane.Credit] = kept, min(s.limits[lane.Credit], kept)
 	}
 }
 

@@ -114,21 +114,9 @@ func TestACountThatSettledWithoutItsHostsGoesOnAfterAFailover(t *testing.T) {
 	playHarshWith(t, InPlace, 1586018)
 }
 
-// journal/measurements/torture-under-the-jobs-word.md has what is known of these.
-func TestSeedsThatStillBreakAPromise(t *testing.T) {
+// The receiver's agent is dead, and its sender has no lease.
+func TestAGateWithoutALeaseAddsNothingToTheKernelsFloor(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
-	for _, seed := range []struct {
-		bug, promise string
-		transports   Transports
-		number       uint64
-	}{
-		{"RY3", "floor", InPlace, 1586005},
-	} {
-		t.Run(fmt.Sprint(seed.number), func(t *testing.T) {
-			if !isExpectedToBreak(t, seed.bug, seed.promise) {
-				play(t, harsh(t, seed.transports, seed.number))
-			}
-		})
-	}
+	play(t, harsh(t, InPlace, 1586005))
 }

@@ -80,6 +80,7 @@ type slot struct {
 	changed          bool
 
 	floorFrom, aloneUntil coflow.Time
+	floor                 floorLane
 	floorPaidAt           [lane.Stages]coflow.Time
 }
 

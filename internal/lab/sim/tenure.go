@@ -25,7 +25,7 @@ func (t *tenure) sight() lane.State {
 	s := t.socket
 	state := lane.State{
 		Moved: s.moved - t.origin, Ready: s.ready - t.origin, Segment: s.segment,
-		Spent: s.spent, Returned: s.returned, Busiest: s.theirBusiest, InBand: s.inBand,
+		Spent: s.spent, Returned: s.returned, Busiest: s.theirBusiest, InBand: s.inBand, FloorUntil: s.floorUntil(),
 	}
 	if !t.machine.wholeSegments {
 		state.Unit = windowUnit

@@ -120,7 +120,7 @@ run unscheduled instead, at both ends and from now on.`,
 	// This tells when a host can be stopped without failing a flow; that was not measured. It is off because a long flow may
 	// hold it up for hours. Turn it on before maintenance. See journal/decisions/operating-it.md.
 	wait := cmd.Flags().Bool("wait", false, "return only once none of them has an unfinished flow, or a burst of unclaimed traffic")
-	// This keeps a host's servers at full speed without its agent, where the floor is 7%. It is off because their traffic then
+	// This keeps a host's servers at full speed without its agent, where the floor is 20% for a flow. It is off because their traffic then
 	// crowds out other hosts' coflows. Turn it on if storage is on a listed port. See journal/decisions/inferred-coflows.md.
 	release := cmd.Flags().Bool("release", false, "let the connections that nobody claims run unscheduled, also once the agent has stopped")
 	return hostsCommand(cmd, func(ctx context.Context, c *client.Client, names []string) ([]*apiv1.Host, error) {

@@ -17,6 +17,35 @@ const (
 // floorLimit is the most of the capacity that a window may hold at the floor. The promise allows 52%.
 const floorLimit = 0.519
 
+// FloorLimits are the most that a flow and a port may be granted in a window without a lease. The promise allows each a
+// bucket of 2 ms of the port, of which a flow takes so little that it keeps to its rate over a second too.
+func FloorLimits(capacity coflow.Rate, slice float64) (flow, port coflow.Bytes) {
+	const bucket = floorLimit - floorPortShare
+	share := floorFlowShare * slice
+	return (capacity * coflow.Rate(min(share+min(bucket, 0.07*share), floorLimit))).Over(window), (capacity * floorLimit).Over(window)
+}
+
+// ChargeFloor counts what a kernel has paid of the floor as granted. Of those bytes, recent have yet to pass the port.
+func (g *Gate) ChargeFloor(now coflow.Time, paid, recent coflow.Bytes) {
+	if recent > 0 {
+		g.bucket.take(now, recent, false)
+	}
+	g.windows.credit.add(now, paid)
+}
+
+// RoomForFloor is the most that a kernel may pay from now on. Held is as for OpensAt.
+func (g *Gate) RoomForFloor(now coflow.Time, held coflow.Bytes) coflow.Bytes {
+	room := g.windows.room(now, held+g.kept+g.floorCredit, g.limit(now, urgentLimit))
+	if g.terms.Floor {
+		room = min(room, (g.terms.Capacity*floorLimit).Over(window)-g.windows.credit.total)
+	}
+	return room
+}
+
+// KeepFloorRoom has the gate leave room in every window, until the next call: for what a kernel may yet pay of the floor, and
+// for the credit that it has paid to senders whose flows the gate lacks.
+func (g *Gate) KeepFloorRoom(funds, credit coflow.Bytes) { g.floorRoom, g.floorCredit = funds, credit }
+
 // Rate is how fast the port is served: at its capacity, or at half of that at the floor.
 func (g *Gate) Rate() coflow.Rate { return g.bucket.rate }
 
@@ -44,17 +73,31 @@ func (g *Gate) lacksRestOfSegment(f *Flow) bool {
 
 // pause holds a flow at the floor to its rate, by taking it out of the queues for a while. A window holds one grant more
 // than the rate pays for, and the promise allows a frame for that. What a segment has beyond it comes off the rate.
-// So does the kernel's floor, which goes on for a moment after the other agent is back.
 func (g *Gate) pause(now coflow.Time, f *Flow, n coflow.Bytes) {
 	rest, allowed := g.FlowRate().Time(n), g.FlowRate().Over(window)
 	if f.follower != nil {
-		allowed -= g.LargestGrant(f) - g.frame + min(g.floorRoom, allowed-g.sliceRate().Over(window))
+		allowed -= g.LargestGrant(f) - g.frame
 		rest = min(coflow.Time(float64(window)*float64(n)/float64(max(allowed, 1))), window+2*maxDepth)
 	}
 	f.pausedUntil = max(f.pausedUntil, now-g.bucket.depth) + rest
-	if f.pausedUntil > now && !f.paused {
+	if f.pausedUntil > now {
+		g.keepPaused(f)
+	}
+}
+
+func (g *Gate) keepPaused(f *Flow) {
+	if !f.paused {
 		f.paused = true
 		g.paused = append(g.paused, f)
+	}
+}
+
+// LeaveToKernel says until when a kernel's floor has used up what a lane may have without a lease.
+func (g *Gate) LeaveToKernel(f *Flow, until coflow.Time) {
+	f.kernelsUntil = until
+	if g.terms.Floor && !f.paused {
+		g.keepPaused(f)
+		g.refresh(f)
 	}
 }
 
@@ -62,9 +105,13 @@ func (g *Gate) pause(now coflow.Time, f *Flow, n coflow.Bytes) {
 func (g *Gate) unpause(now coflow.Time) coflow.Time {
 	next := coflow.Never
 	g.paused = slices.DeleteFunc(g.paused, func(f *Flow) bool {
-		f.paused = f.pausedUntil > now && g.terms.Floor
+		until := f.pausedUntil
+		if f.Joined() {
+			until = max(until, f.kernelsUntil)
+		}
+		f.paused = until > now && g.terms.Floor
 		if f.paused {
-			next = min(next, f.pausedUntil)
+			next = min(next, until)
 		} else if f.Joined() {
 			g.refresh(f)
 		}

@@ -36,7 +36,8 @@ type Flow struct {
 
 	firstTierUpTo coflow.Bytes // see Gate.Tier
 
-	behindOnUplink bool // its tenant is, on one of the two that it crosses
+	kernelsUntil   coflow.Time // See LeaveToKernel.
+	behindOnUplink bool        // its tenant is, on one of the two that it crosses
 
 	paused      bool // by the floor's limit on one flow
 	pausedUntil coflow.Time

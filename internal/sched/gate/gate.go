@@ -21,16 +21,17 @@ type Terms struct {
 type Gate struct {
 	Granted coflow.Bytes // bytes, ever
 
-	side      coflow.Side
-	terms     Terms
-	frame     coflow.Bytes // the largest grant to an urgent flow
-	bulkFrame coflow.Bytes // the largest grant to any other flow
-	bucket    bucket
-	missed    missedTime
-	kept      coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
-	certain   coflow.Bytes // so much of that is kept even in front of the slice
-	floorRoom coflow.Bytes // so much of it is for a kernel's floor
-	windows   windows
+	side        coflow.Side
+	terms       Terms
+	frame       coflow.Bytes // the largest grant to an urgent flow
+	bulkFrame   coflow.Bytes // the largest grant to any other flow
+	bucket      bucket
+	missed      missedTime
+	kept        coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
+	certain     coflow.Bytes // so much of that is kept even in front of the slice
+	floorRoom   coflow.Bytes // so much more is left for a kernel's floor
+	floorCredit coflow.Bytes // and so much for what that has paid already
+	windows     windows
 
 	hasHadLanes    bool
 	largestSegment coflow.Bytes // of any lane so far
@@ -218,7 +219,7 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	if kept > 0 {
 		kept = min(kept, g.mostKept(f, held))
 	}
-	at = g.windows.opensAt(now, n+g.floorRoom, held+kept-g.floorRoom, limit)
+	at = g.windows.opensAt(now, n+g.floorRoom, held+kept+g.floorCredit, limit)
 	if g.terms.Floor && (g.kept > 0 || g.hasHadLanes) { // The bucket alone keeps the floor for grants of a frame.
 		at = max(at, g.windows.credit.fallsTo(now, (g.terms.Capacity*floorLimit).Over(window)-n-g.floorRoom))
 	}
@@ -295,10 +296,6 @@ func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(
 // KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
 // Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.
 func (g *Gate) KeepRoom(n, certain coflow.Bytes) { g.kept, g.certain = n, certain }
-
-// KeepFloorRoom says how much of that room is for a kernel's floor, which counts as granted too. A gate without a lease
-// keeps that in full.
-func (g *Gate) KeepFloorRoom(n coflow.Bytes) { g.floorRoom = n }
 
 // nextTurn returns a number that is higher than any before.
 func (g *Gate) nextTurn() uint64 {

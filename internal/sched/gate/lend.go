@@ -72,7 +72,7 @@ func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budge
 		k := &g.bucket
 		b.Bucket = lane.Bucket{Rate: k.rate, FreeAt: [2]coflow.Time{k.free, k.urgentFree}, Depth: k.depth, Lead: urgentLead, Stretch: k.stretch}
 		for urgency, limit := range [2]coflow.Rate{bulkLimit, urgentLimit} {
-			b.Room[urgency] = g.windows.room(now, held+g.kept-g.floorRoom, g.limit(now, limit)) - g.floorRoom
+			b.Room[urgency] = g.windows.room(now, held+g.kept+g.floorCredit, g.limit(now, limit)) - g.floorRoom
 		}
 	}
 	return b, first

@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
@@ -14,6 +13,7 @@ import (
 // the floor, which the kernel pays while an agent is absent.
 type Kernel struct {
 	budgets [lane.Stages]lane.Budget
+	funds   [2]floorFund
 	book    *laneBook
 	egress  *sendScheduler
 	ingress *creditScheduler
@@ -26,7 +26,6 @@ func (k *Kernel) Use(kernel lane.Kernel) { k.book.kernel = kernel }
 // collectTokens begins a step.
 func (k *Kernel) collectTokens(now coflow.Time) {
 	if k.book.kernel != nil {
-		k.KeepRoomForFloor(now, 0)
 		for side, g := range k.terms.Gates() {
 			g.Taken(now, k.book.kernel.Taken(coflow.Side(side)))
 		}
@@ -84,47 +83,4 @@ func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 		}
 	}
 	return b
-}
-
-// Floor is the rate that a kernel's connections share while an agent is absent. Without a lease it is no more than the
-// slice leaves room for.
-func (k *Kernel) Floor() coflow.Rate {
-	floor := k.highestFloor()
-	if k.terms.GatesAtFloor() {
-		floor = min(floor, coflow.Rate(float64(k.egress.gate.SpareRoom())/promisedWindow.Seconds()/3))
-	}
-	return floor
-}
-
-func (k *Kernel) highestFloor() coflow.Rate {
-	return k.terms.Capacity() * coflow.Rate(floorOfSlice*min(k.terms.Rules().Slice, widestSlice))
-}
-
-// WasAbsent says that the kernel has paid all its connections the floor until now.
-func (k *Kernel) WasAbsent(now coflow.Time) { k.KeepRoomForFloor(now, k.highestFloor()) }
-
-// promisedWindow is that of the promises port_capacity and floor.
-const promisedWindow = 100 * time.Millisecond
-
-// A recentFloor has the highest floors of the last two periods of promisedWindow.
-type recentFloor struct {
-	before, latest coflow.Rate
-	periodEnds     coflow.Time
-}
-
-func (r recentFloor) highest() coflow.Rate { return max(r.before, r.latest) }
-
-// KeepRoomForFloor says how much the kernel lets pass each port with no grant, while other hosts' agents are absent.
-// The room lapses once the bytes of the last call have left the port's window.
-func (k *Kernel) KeepRoomForFloor(now coflow.Time, floor coflow.Rate) {
-	recent, was := &k.book.floor, k.book.floor.highest()
-	if now >= recent.periodEnds {
-		*recent = recentFloor{before: recent.latest, periodEnds: now + promisedWindow}
-	}
-	recent.latest = max(recent.latest, floor)
-	if recent.highest() == was {
-		return
-	}
-	k.egress.lanes.standing.keepRoom()
-	k.ingress.lanes.standing.keepRoom()
 }

@@ -36,7 +36,6 @@ type laneBook struct {
 	open           int
 	lentAt         coflow.Time
 	lentUntil      coflow.Time
-	floor          recentFloor
 	largestSegment coflow.Bytes
 }
 
@@ -146,6 +145,9 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 		l.relayed = [2]coflow.Bytes{}
 	}
 	p.book.largestSegment = max(p.book.largestSegment, l.Segment)
+	if max(l.FloorUntil, was.FloorUntil) > now {
+		g.LeaveToKernel(&f.gated, l.FloorUntil)
+	}
 	p.traceLook(now, f)
 	p.chargeSpent(now, f, l.Spent)
 	if l.Returned > 0 {

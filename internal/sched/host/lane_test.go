@@ -340,11 +340,46 @@ func TestALaneMayEndBeforeItsFlowHasAReader(t *testing.T) {
 	}
 }
 
+// A testPayer pays the floor on an ingress port.
+type testPayer struct{ paid, funds coflow.Bytes }
+
+func (p *testPayer) CollectFloor(side coflow.Side) (paid coflow.Bytes) {
+	if side == coflow.Ingress {
+		paid, p.paid = p.paid, 0
+	}
+	return paid
+}
+
+func (p *testPayer) FundFloor(side coflow.Side, n coflow.Bytes) {
+	if side == coflow.Ingress {
+		p.funds = n
+	}
+}
+
+func TestTheFloorTakesOfAFullPortJustWhatItUses(t *testing.T) {
+	for _, wanted := range []float64{0, 0.2, 0.5} {
+		s := newLaneNet(t, 2)
+		s.connect(large(1), 0, 1, coflow.GB)
+		var payer testPayer
+		var floors, gates float64
+		for round := range 50 {
+			s.hosts[1].Kernel.FundFloor(s.now, &payer, lane.FloorUse{Connections: 1, Moved: [2]coflow.Bytes{coflow.Ingress: payer.paid}})
+			payer.paid = min(payer.funds, (port * coflow.Rate(wanted)).Over(10*ms))
+			if arrived := s.carry(10*ms, 1); round >= 30 {
+				floors += float64(payer.paid) / float64(port.Over(200*ms))
+				gates += float64(arrived) / float64(port.Over(200*ms))
+			}
+		}
+		if floors < 0.9*wanted || floors+gates < 0.93 || floors+gates > 1.05 {
+			t.Errorf("the floor got %.2f of the port for %.2f, and the gate granted %.2f", floors, wanted, gates)
+		}
+	}
+}
+
 func TestAPortKeepsRoomForAFloorThatHasJustEnded(t *testing.T) {
 	s := newLaneNet(t, 2)
 	s.connect(large(1), 0, 1, coflow.GB)
-	s.hosts[1].Kernel.KeepRoomForFloor(s.now, port/10)
-	s.hosts[1].Kernel.KeepRoomForFloor(s.now, 0)
+	s.hosts[1].Kernel.FundFloor(s.now, &testPayer{paid: port.Over(30 * ms)}, lane.FloorUse{})
 	if arrived := s.carry(100*ms, 1); arrived > port.Over(75*ms) {
 		t.Errorf("%v have arrived, although the floor may have paid for 30 ms", arrived)
 	}

@@ -24,7 +24,7 @@ func (s *sendScheduler) lookOut(now coflow.Time, out *Outbound) {
 	l := out.lane
 	wasAwaiting, hadCredit := out.awaiting(), out.credit > 0
 	was := s.lanes.look(now, &out.flow)
-	if was == (lane.State{}) && out.credit > 0 && s.lanes.book.floor.highest() > 0 {
+	if was == (lane.State{}) && out.credit > 0 && l.FloorUntil > 0 {
 		// The floor has given each lane this credit over a long time, and its receiver keeps no room for all to use it at once.
 		defer s.returnBeyond(now, out, max(l.Limits[lane.Send], out.offset))
 	}

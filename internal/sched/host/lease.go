@@ -73,6 +73,9 @@ func (h *Host) applyNews(now coflow.Time, l *wire.Lease) {
 // LeaderChanged says that reports may have been lost, or go to someone new. The next one holds everything.
 func (h *Host) LeaderChanged(now coflow.Time) { h.reporter.startOver(now) }
 
+// HasLease reports whether a live one is in force.
+func (h *Host) HasLease() bool { return !h.terms.AtFloor() }
+
 // Terms returns the settings and the capacity in force.
 func (h *Host) Terms() (coflow.Settings, coflow.Rate) {
 	return h.terms.Rules().Settings, h.terms.Capacity()

@@ -111,7 +111,7 @@ func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
 	if held := max(holds, 0); held != l.held {
 		a.held += held - l.held
 		l.held = held
-		a.keepRoom()
+		a.gate.KeepRoom(a.held, a.held)
 	}
 }
 
@@ -136,30 +136,6 @@ func (a *standingAccount) review(now coflow.Time, f *flow) (recall bool) {
 		l.recalledAt = now
 	}
 	return recall
-}
-
-const (
-	// The kernel may pay 200 ms of the floor at once, so any 100 ms can hold three times its rate. These two constants keep that
-	// within twice the slice for a flow, and within half of a port.
-	floorOfSlice = 2.0 / 3
-	widestSlice  = 0.25
-
-	// The floor may be overdrawn by so many segments: one that this kernel pays, and one from a sender that hears no signals.
-	floorSegments = 2
-	// usualSegment is what a new agent assumes before it has seen a lane.
-	usualSegment = 2048
-)
-
-// keepRoom allows for the kernel paying 200 ms of the floor at once, and for whole segments beyond that.
-func (a *standingAccount) keepRoom() {
-	g := a.gate
-	floor := a.book.floor.highest().Over(promisedWindow)
-	room := 3 * floor
-	if a.book.floor.highest() > 0 {
-		room += min(floorSegments*max(a.book.largestSegment, usualSegment), g.SpareRoom())
-	}
-	g.KeepRoom(a.held+room, a.held+floor)
-	g.KeepFloorRoom(room)
 }
 
 // favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has

@@ -20,7 +20,7 @@ const (
 	// A sender that has cut a probe down to a unit gets only such probes for so long.
 	crowdedPeerTTL = 2 * time.Second
 	// unitCost is for how many windows of 100 ms a unit takes its room. A segment that is no larger than so many units is cheaper.
-	unitCost = coflow.Bytes(1 + lane.PersistTime/promisedWindow)
+	unitCost = coflow.Bytes(1 + lane.PersistTime/lane.FloorWindow)
 	// unitProbeFlags are those of the Credit that gives one.
 	unitProbeFlags = wire.Probe | wire.Recall
 )

@@ -63,8 +63,10 @@ type State struct {
 	// Since the last look, the kernel has Spent so much of this port's budget, and the sender has Returned so much credit.
 	Spent, Returned coflow.Bytes
 	Busiest         coflow.Bytes // from the other host's Terms
-	InBand          bool         // signals get through
-	Key             uint32       // Signals bear this, and the other end ignores all but its own. It is 0 until that has told it.
+	// What the kernel has paid of the floor counts in a window until FloorUntil. That is Never while it goes on paying.
+	FloorUntil coflow.Time
+	InBand     bool   // signals get through
+	Key        uint32 // Signals bear this, and the other end ignores all but its own. It is 0 until that has told it.
 }
 
 // A Rank is a policy.Rank without the turn within a coflow.

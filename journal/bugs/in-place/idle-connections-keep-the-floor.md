@@ -8,6 +8,6 @@
 
 **Cause.** Only connections whose part is under a segment in 200 ms may take what others leave, and only if a segment is under 100 ms of the whole floor.
 
-**Still open;** no fix was built. All could take from the bucket's upper half.
+**Fix.** [Only hungry lanes divide the floor](../../decisions/a-dead-agent-is-an-expired-lease.md).
 
-**Test.** `TestIdleConnectionsLeaveTheFloorToABusyOne` is expected to fail.
+**Test.** `TestADeadAgentsHostGetsTheFloorOfAnExpiredLease`.

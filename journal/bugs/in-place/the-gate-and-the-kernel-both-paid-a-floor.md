@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: open. All figures are simulated, and it was not staged on real processes.
+Status: mended by [the rule of one payer](../../decisions/a-dead-agent-is-an-expired-lease.md), and not by the patch below. All figures are simulated, and it was not staged on real processes.
 
 **Found by.** `torture --scale 250 --transports in-place --seed 1586005`. With no lease, one connection was granted 298 KB in 100 ms, and the promise allows 275.
 
@@ -17,4 +17,4 @@ With the rule switched on just before the miss, the worst window of that run hol
 
 **What is left,** by reading. If the other agent returns within 100 ms of such a burst, the lane is backlogged again, and both may pay it in one window. No run has shown that.
 
-**Tests.** `TestTheGateAddsLittleToTheKernelsFloor` in `gate` comes with the patch, and fails without its rule. The seed is marked in `TestSeedsThatStillBreakAPromise`.
+**Tests.** `TestTheGateAddsLittleToTheKernelsFloor` in `gate` comes with the patch, and fails without its rule. The seed is now `TestAGateWithoutALeaseAddsNothingToTheKernelsFloor`.

@@ -11,6 +11,7 @@
 #include "handshake.h"
 #include "intercept.h"
 #include "lane.h"
+#include "presence.h"
 #include "stale.h"
 #include "successor.h"
 #include "window.h"
@@ -176,6 +177,8 @@ static __always_inline int egress(struct __sk_buff *skb, __u32 link_header)
 		return NEXT_PROGRAM;
 	if ((s.tcp.flags & (SYN | RST | ACK)) == (SYN | ACK) && (purpose || needs_name(skb, agent, &s)))
 		name_host(skb, link_header, agent, &s);
+	if (refuses_knock(agent, &s))
+		return DROP;
 	struct slot *slot = find_slot(&s.tuple, &number);
 	if (slot && s.tcp.flags & RST)
 		end_by_own_reset(skb, slot, number);
@@ -254,6 +257,6 @@ SEC("tc") int on_ingress_ip(struct __sk_buff *skb) { return ingress(skb, 0); }
 SEC("tc") int on_egress_ip(struct __sk_buff *skb) { return egress(skb, 0); }
 
 // Nothing calls this. It puts the types that no map has into the object, for bpf2go.
-static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum label_flag, enum progress, enum prompt_option, enum floor, enum special_port, enum urgency)) {}
+static __attribute__((used)) void export_types(void (*f)(struct signal, enum mode, enum event, enum held, enum owner_flag, enum label_flag, enum progress, enum prompt_option, enum signal_flag, enum special_port, enum urgency)) {}
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

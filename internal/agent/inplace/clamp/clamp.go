@@ -6,7 +6,7 @@
 // process's heartbeat is overdue, the kernel raises each limit at a floor rate by itself.
 package clamp
 
-//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type label_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type floor -type special_port -type urgency -type naming -type server_info bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type signal -type socket_info -type mode -type event -type held -type owner_flag -type label_flag -type progress -type prompt_option -type obstacle -type receive_window -type lanes -type terms -type budget -type rank -type signal_flag -type special_port -type urgency -type naming -type server_info bpf clamp.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
 	"errors"
@@ -19,7 +19,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -27,7 +26,6 @@ import (
 	"github.com/cilium/ebpf/ringbuf"
 	"golang.org/x/sys/unix"
 
-	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
@@ -295,20 +293,6 @@ func replaceSet[K comparable](set *ebpf.Map, keys []K, within func(K) bool) erro
 	}
 	return err
 }
-
-// UnheldFloor is the floor of a host that is to hold nothing back. 200 ms of it stay well within TCP's sequence numbers.
-const UnheldFloor = coflow.Rate(bpfFloorUNHELD_FLOOR)
-
-// Heartbeat says that the agent raises the limits until a time, and what rate so many connections are to share from then on.
-// It returns the time that the last call gave.
-func (k *Kernel) Heartbeat(until coflow.Time, floor coflow.Rate, connections int) (previous coflow.Time) {
-	atomic.StoreUint64(&k.agent.Floor, uint64(floor))
-	atomic.StoreUint32(&k.agent.Connections, uint32(connections))
-	return coflow.Time(atomic.SwapUint64(&k.agent.Expires, uint64(until)))
-}
-
-// CountAtFloor says how many connections the agent has left to the floor.
-func (k *Kernel) CountAtFloor(n int) { atomic.StoreUint64(&k.agent.LeftToFloor, uint64(n)) }
 
 // Wait blocks until the kernel needs the agent to call Changed. It may run beside other calls, and returns io.EOF after StopWaiting.
 func (k *Kernel) Wait() error {

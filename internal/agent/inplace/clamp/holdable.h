@@ -61,11 +61,11 @@ static __always_inline void notice_signature(struct __sk_buff *skb, struct segme
 		slot->obstacle = SIGNED;
 }
 
-// runs_free reports whether no agent has taken the connection up, on a host that needs none.
+// runs_free reports whether the agent has let the connection go, or none has taken it up on a host that needs none.
 static __always_inline bool runs_free(struct slot *slot)
 {
 	struct agent *agent = slot->lanes.their_key || slot->events & RESERVED ? NULL : find_agent();
-	return agent && agent->floor == UNHELD_FLOOR && bpf_ktime_get_ns() > agent->expires;
+	return slot->lanes.let_go || (agent && agent->floor.unheld && bpf_ktime_get_ns() > agent->expires);
 }
 
 // is_limited reports whether a program may alter or refuse the connection's segments.

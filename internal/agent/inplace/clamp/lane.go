@@ -22,6 +22,7 @@ type LaneState struct {
 	Unit       coflow.Bytes
 	Gossip     uint64
 	TheirKey   uint32
+	FloorUntil coflow.Time
 	HasAccount bool // Account would return something.
 }
 
@@ -31,6 +32,7 @@ func loadSeq(p *uint32) Seq { return Seq(atomic.LoadUint32(p)) }
 func (c *Conn) Lane(side coflow.Side) LaneState {
 	l := &c.slot.Lanes
 	s := LaneState{Gossip: atomic.LoadUint64(&l.TheirGossip), TheirKey: atomic.LoadUint32(&l.TheirKey)}
+	s.FloorUntil = c.floorUntil(side)
 	s.Unit = 1 << atomic.LoadUint32(&c.slot.Scale[side])
 	s.HasAccount = atomic.LoadUint32(&l.Spent[lane.Granting(side)]) != 0
 	if side == coflow.Ingress {
@@ -178,9 +180,4 @@ func (c *Conn) Signal() string {
 func (c *Conn) Hear(signal string) (news bool) {
 	packet := append(make([]byte, ethernetHeader), signal...)
 	return run(c.kernel.loaded.Programs["read_signal"], packet, c.Number, 0) == nil && packet[0] != 0
-}
-
-// LeaveToFloor has the kernel pay the connection the floor from some time on, as if this agent were absent. 0 undoes that.
-func (c *Conn) LeaveToFloor(from coflow.Time) {
-	atomic.StoreUint64(&c.slot.Lanes.FloorFrom, uint64(from))
 }

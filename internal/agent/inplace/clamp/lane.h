@@ -23,7 +23,7 @@ static __always_inline void begin_lanes(struct slot *slot, __u32 sent, __u32 rec
 	__builtin_memset(l, 0, sizeof *l);
 	l->credit = l->limit[ASK] = l->limit[SEND] = l->ready = l->told_ready = l->told_want = sent;
 	l->their_want = l->limit[CREDIT] = l->their_ready = l->told_credit = slot->last_ack[INGRESS] = received;
-	l->floor_paid_at[ASK] = l->floor_paid_at[CREDIT] = l->floor_paid_at[SEND] = now;
+	l->floor_paid_at[ASK] = l->expired_at = now;
 	l->credit |= (__u64)(__u16)bpf_get_prandom_u32() << 32;
 	l->key = bpf_get_prandom_u32() | 1;
 	slot->held = slot->addressed = 0;
@@ -57,7 +57,7 @@ static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 se
 
 enum outcome { RAISED = 1, NEEDS_AGENT = 2, NEEDS_AGENT_SOON = 4 };
 
-// serve raises one limit as far as the stage before it allows, if the budget or the floor has the bytes.
+// serve raises one limit as far as the stage before it allows, if the budget has the bytes.
 __noinline int serve(__u32 number, __u64 stage)
 {
 	struct agent *agent = find_agent();
@@ -69,25 +69,10 @@ __noinline int serve(__u32 number, __u64 stage)
 	struct terms *terms = receives ? &l->terms[INGRESS] : &l->terms[EGRESS];
 	__u32 moved = receives ? slot->peer_seq : slot->sent;
 	__u32 ready = receives ? l->their_ready : l->ready;
-	__u32 segment = receives && l->their_segment ? l->their_segment : l->segment;
+	__u32 segment = segment_of(l, receives);
 	__u32 allowed = receives ? l->their_want : l->credit;
 	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved);
 
-	__u64 now = bpf_ktime_get_ns();
-	if (now > floor_begins(agent, slot)) {
-		if (receives && since(moved, limit) > segment) // The peer's kernel no longer holds it.
-			l->in_band = false;
-		__u32 to = ready + (agent->floor == UNHELD_FLOOR ? MOST_REACH : 0); // No port would count a standing grant.
-		if (receives && !l->in_band && slot->mode != WATCHED) {
-			to = moved + FAR_BEHIND;
-			l->alone_until = l->their_key ? now + ALONE_LINGER : 0;
-		} else if (stage == SEND && needs_no_credit(agent, slot, now)) {
-			to = earlier(to, later(slot->ack_and_edge >> 32, moved + segment));
-		} else if (stage != ASK) {
-			to = earlier(to, allowed);
-		}
-		return after(to, from) && pay_floor(number, stage, moved, to, segment) ? RAISED : 0;
-	}
 	if (!terms->window)
 		return 0;
 	struct budget *b = &agent->budgets[stage];
@@ -101,6 +86,14 @@ __noinline int serve(__u32 number, __u64 stage)
 	bool stands = after(earlier(ready, to), from) && since(from, moved) < segment;
 	enum outcome waits = terms->urgent & URGENT_RANK ? NEEDS_AGENT : NEEDS_AGENT_SOON;
 	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? waits : 0);
+}
+
+static __always_inline int serve_or_pay(__u32 number, __u32 stage, bool is_at_floor)
+{
+	if (!is_at_floor)
+		return serve(number, stage);
+	int wanted = floor_wanted(number, stage);
+	return wanted > 0 && pay_floor(number, stage, wanted) ? RAISED : 0;
 }
 
 static __always_inline __u32 both_epochs(struct lanes *l) { return epoch_of(l->credit) << 16 | epoch_of(l->their_want); }
@@ -177,10 +170,11 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 	record_ready(slot);
 	keep_up(slot);
 	expire_grants(number);
-	int others = slot->events & FIN_SEEN ? 0 : serve(number, CREDIT), sending = 0;
+	bool is_at_floor = bpf_ktime_get_ns() > floor_begins(agent, slot);
+	int others = slot->events & FIN_SEEN ? 0 : serve_or_pay(number, CREDIT, is_at_floor), sending = 0;
 	if (slot->mode != WATCHED && !(slot->events & FIN_SENT)) {
-		others |= serve(number, ASK);
-		sending = serve(number, SEND);
+		others |= serve_or_pay(number, ASK, is_at_floor);
+		sending = serve_or_pay(number, SEND, is_at_floor);
 		enum minimum minimum = send_minimum(number);
 		flags |= minimum == MINIMUM_ASKED ? STARVED : 0;
 		sending |= minimum == MINIMUM_GRANTED ? RAISED : 0;

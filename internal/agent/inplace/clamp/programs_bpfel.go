@@ -14,14 +14,30 @@ import (
 )
 
 type bpfAgent struct {
-	_           structs.HostLayout
-	Budgets     [3]bpfBudget
-	StepsAt     uint64
-	LendsUntil  uint64
-	Expires     uint64
-	Floor       uint64
-	LotsPaidAt  [3]uint64
-	LeftToFloor uint64
+	_          structs.HostLayout
+	Budgets    [3]bpfBudget
+	StepsAt    uint64
+	LendsUntil uint64
+	Expires    uint64
+	Floor      struct {
+		_      structs.HostLayout
+		Flow   int64
+		Port   int64
+		Unheld uint64
+	}
+	FloorPorts [2]struct {
+		_          structs.HostLayout
+		Tally      [64]uint64
+		Paid       int64
+		FundedTo   int64
+		Collected  int64
+		Beside     int64
+		PaidTo     int64
+		Period     uint64
+		Hungry     uint32
+		WereHungry uint32
+	}
+	ProbePort   uint64
 	Unreported  uint64
 	Host        uint32
 	Cluster     uint32
@@ -77,12 +93,6 @@ const (
 	bpfEventRESET_CAME   bpfEvent = 1024
 )
 
-type bpfFloor uint32
-
-const (
-	bpfFloorUNHELD_FLOOR bpfFloor = 4294967295
-)
-
 type bpfHeld uint32
 
 const (
@@ -106,37 +116,46 @@ const (
 )
 
 type bpfLanes struct {
-	_             structs.HostLayout
-	Limit         [3]uint32
-	Spent         [3]uint32
-	Ready         uint32
-	TheirReady    uint32
-	Segment       uint32
-	TheirSegment  uint32
-	Credit        uint64
-	TheirWant     uint64
-	Terms         [2]bpfTerms
-	Returned      uint32
-	Key           uint32
-	TheirKey      uint32
-	KnowsEpoch    uint32
-	InBand        uint32
-	ToldReady     uint32
-	ToldWant      uint32
-	ToldCredit    uint32
-	ToldEpochs    uint32
-	_             [4]byte
-	ToldAt        uint64
-	PingedAt      uint64
-	Gossip        uint64
-	TheirGossip   uint64
-	Owner         uint64
-	TheirOwner    uint64
-	TheirLabel    uint64
-	Label         uint32
-	Unused        uint32
-	FloorFrom     uint64
-	FloorPaidAt   [3]uint64
+	_            structs.HostLayout
+	Limit        [3]uint32
+	Spent        [3]uint32
+	Ready        uint32
+	TheirReady   uint32
+	Segment      uint32
+	TheirSegment uint32
+	Credit       uint64
+	TheirWant    uint64
+	Terms        [2]bpfTerms
+	Returned     uint32
+	Key          uint32
+	TheirKey     uint32
+	KnowsEpoch   uint32
+	InBand       uint32
+	ToldReady    uint32
+	ToldWant     uint32
+	ToldCredit   uint32
+	ToldEpochs   uint32
+	_            [4]byte
+	ToldAt       uint64
+	PingedAt     uint64
+	Gossip       uint64
+	TheirGossip  uint64
+	Owner        uint64
+	TheirOwner   uint64
+	TheirLabel   uint64
+	Label        uint32
+	Unused       uint32
+	FloorFrom    uint64
+	FloorPaidAt  [3]uint64
+	ExpiredAt    uint64
+	Floors       [2]struct {
+		_          structs.HostLayout
+		PaidTo     int64
+		LastPaidAt uint64
+		HungryIn   uint64
+	}
+	PeersMode     uint32
+	LetGo         uint32
 	AloneUntil    uint64
 	SentBeforeCut uint64
 	Departures    [16]uint64
@@ -253,6 +272,17 @@ type bpfSignal struct {
 	Owner       uint32
 }
 
+type bpfSignalFlag uint32
+
+const (
+	bpfSignalFlagPING    bpfSignalFlag = 1
+	bpfSignalFlagPONG    bpfSignalFlag = 2
+	bpfSignalFlagACK_NOW bpfSignalFlag = 4
+	bpfSignalFlagSTARVED bpfSignalFlag = 8
+	bpfSignalFlagHOLD    bpfSignalFlag = 64
+	bpfSignalFlagUNHOLD  bpfSignalFlag = 128
+)
+
 type bpfSlot struct {
 	_          structs.HostLayout
 	Taken      uint32
@@ -354,6 +384,7 @@ const (
 	bpfMapAgents       = "agents"
 	bpfMapBell         = "bell"
 	bpfMapCluster      = "cluster"
+	bpfMapFloorTallies = "floor_tallies"
 	bpfMapInterfaces   = "interfaces"
 	bpfMapMisses       = "misses"
 	bpfMapNotes        = "notes"
@@ -444,17 +475,18 @@ type bpfProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfMapSpecs struct {
-	Agents      *ebpf.MapSpec `ebpf:"agents"`
-	Bell        *ebpf.MapSpec `ebpf:"bell"`
-	Cluster     *ebpf.MapSpec `ebpf:"cluster"`
-	Interfaces  *ebpf.MapSpec `ebpf:"interfaces"`
-	Misses      *ebpf.MapSpec `ebpf:"misses"`
-	Notes       *ebpf.MapSpec `ebpf:"notes"`
-	Reserved    *ebpf.MapSpec `ebpf:"reserved"`
-	Servers     *ebpf.MapSpec `ebpf:"servers"`
-	SlotNumbers *ebpf.MapSpec `ebpf:"slot_numbers"`
-	Slots       *ebpf.MapSpec `ebpf:"slots"`
-	Tags        *ebpf.MapSpec `ebpf:"tags"`
+	Agents       *ebpf.MapSpec `ebpf:"agents"`
+	Bell         *ebpf.MapSpec `ebpf:"bell"`
+	Cluster      *ebpf.MapSpec `ebpf:"cluster"`
+	FloorTallies *ebpf.MapSpec `ebpf:"floor_tallies"`
+	Interfaces   *ebpf.MapSpec `ebpf:"interfaces"`
+	Misses       *ebpf.MapSpec `ebpf:"misses"`
+	Notes        *ebpf.MapSpec `ebpf:"notes"`
+	Reserved     *ebpf.MapSpec `ebpf:"reserved"`
+	Servers      *ebpf.MapSpec `ebpf:"servers"`
+	SlotNumbers  *ebpf.MapSpec `ebpf:"slot_numbers"`
+	Slots        *ebpf.MapSpec `ebpf:"slots"`
+	Tags         *ebpf.MapSpec `ebpf:"tags"`
 }
 
 // bpfVariableSpecs contains global variables before they are loaded into the kernel.
@@ -483,17 +515,18 @@ func (o *bpfObjects) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfMaps struct {
-	Agents      *ebpf.Map `ebpf:"agents"`
-	Bell        *ebpf.Map `ebpf:"bell"`
-	Cluster     *ebpf.Map `ebpf:"cluster"`
-	Interfaces  *ebpf.Map `ebpf:"interfaces"`
-	Misses      *ebpf.Map `ebpf:"misses"`
-	Notes       *ebpf.Map `ebpf:"notes"`
-	Reserved    *ebpf.Map `ebpf:"reserved"`
-	Servers     *ebpf.Map `ebpf:"servers"`
-	SlotNumbers *ebpf.Map `ebpf:"slot_numbers"`
-	Slots       *ebpf.Map `ebpf:"slots"`
-	Tags        *ebpf.Map `ebpf:"tags"`
+	Agents       *ebpf.Map `ebpf:"agents"`
+	Bell         *ebpf.Map `ebpf:"bell"`
+	Cluster      *ebpf.Map `ebpf:"cluster"`
+	FloorTallies *ebpf.Map `ebpf:"floor_tallies"`
+	Interfaces   *ebpf.Map `ebpf:"interfaces"`
+	Misses       *ebpf.Map `ebpf:"misses"`
+	Notes        *ebpf.Map `ebpf:"notes"`
+	Reserved     *ebpf.Map `ebpf:"reserved"`
+	Servers      *ebpf.Map `ebpf:"servers"`
+	SlotNumbers  *ebpf.Map `ebpf:"slot_numbers"`
+	Slots        *ebpf.Map `ebpf:"slots"`
+	Tags         *ebpf.Map `ebpf:"tags"`
 }
 
 func (m *bpfMaps) Close() error {
@@ -501,6 +534,7 @@ func (m *bpfMaps) Close() error {
 		m.Agents,
 		m.Bell,
 		m.Cluster,
+		m.FloorTallies,
 		m.Interfaces,
 		m.Misses,
 		m.Notes,

@@ -13,7 +13,7 @@
 #define LONGEST_LEAP (1 << 29) // No offset in a signal lies further ahead.
 #define LATE_EPOCHS 8          // A signal is never overtaken by more returns of credit.
 
-enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4, STARVED = 8 };
+enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4, STARVED = 8, HOLD = 64, UNHOLD = 128 }; // The last two pass the off switch on.
 
 static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
 
@@ -37,7 +37,7 @@ static __always_inline void compose(struct lanes *l, struct signal *s, __u32 fla
 		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
 		.ready = bpf_htonl(ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
 		.want_epoch = bpf_htons(want_epoch), .credit_epoch = bpf_htons(credit_epoch),
-		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(flags),
+		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(l->peers_mode | flags),
 		.gossip = {bpf_htonl(gossip >> 32), bpf_htonl(gossip)}, .owner = bpf_htonl(owner_of(l, ready)),
 	};
 }
@@ -117,6 +117,9 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 	if (bpf_ntohl(s.key) != l->key || since(later(ready, want), slot->peer_seq) > LONGEST_LEAP || since(credit, slot->sent) > LONGEST_LEAP)
 		return FORGED;
 	hear_label(slot, bpf_ntohs(s.flags) >> 8);
+	struct agent *agent = bpf_ntohs(s.flags) & (HOLD | UNHOLD) ? find_agent() : NULL;
+	if (agent && bpf_ktime_get_ns() > agent->expires)
+		agent->floor.unheld = (bpf_ntohs(s.flags) & UNHOLD) != 0;
 	l->their_segment = SEGMENT_UNIT * bpf_ntohs(s.segment);
 	l->their_gossip = (__u64)bpf_ntohl(s.gossip[0]) << 32 | bpf_ntohl(s.gossip[1]);
 	advance(&l->their_ready, ready);

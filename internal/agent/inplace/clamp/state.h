@@ -17,6 +17,8 @@
 
 #define MAX_CONNS 32768
 #define DEPARTURES 16
+#define LANE_TICKS 16
+#define PORT_TICKS 64
 #define MILLISECOND 1000000ull
 #define SECOND (1000 * MILLISECOND)
 
@@ -25,7 +27,6 @@
 
 enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
-enum floor { UNHELD_FLOOR = 0xffffffff }; // This floor says that the host holds nothing back while its agent is absent.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event {
 	FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128,
@@ -74,6 +75,26 @@ struct terms {
 	__u32 urgent, window, standing, dscp; // The first has the bits of enum urgency.
 };
 
+// These two are explained in floor.h.
+struct floor_lane {
+	__s64 paid_to; // The lane has had its share up to this time.
+	__u64 last_paid_at, hungry_in;
+};
+
+struct floor_port {
+	__u64 tally[PORT_TICKS];
+	__s64 paid, funded_to, collected; // These are totals since the maps were made.
+	__s64 beside, paid_to;
+	__u64 period;
+	__u32 hungry, were_hungry; // These count lanes in that period, and in the one before.
+};
+
+// This, with each port's beside, is a lane.Floor. A host that is unheld holds nothing back in its place.
+struct floor_terms {
+	__s64 flow, port;
+	__u64 unheld;
+};
+
 // These are the two lanes of a connection. An epoch is the high half of its word, and a sequence number the low half.
 // A sender begins a new epoch when it returns credit.
 struct lanes {
@@ -101,6 +122,10 @@ struct lanes {
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
+	__u64 expired_at; // The sender's grants were taken back for the floor that began then.
+	struct floor_lane floors[SIDES];
+	__u32 peers_mode; // Signals have these flags, which are for a host whose agent is absent.
+	__u32 let_go;     // The other host has neither an agent nor the programs.
 	__u64 alone_until;
 	__u64 sent_before_cut; // This is a sequence number, or 0 once all before it is acknowledged.
 
@@ -177,9 +202,9 @@ struct agent {
 	__u64 steps_at;    // The agent looks again by this time, unless it is 0.
 	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
 	__u64 expires;     // and from this one the kernel pays the floor.
-	__u64 floor;       // The connections then share so many bytes a second, each way.
-	__u64 lots_paid_at[STAGES];
-	__u64 left_to_floor; // So many connections are at the floor while this agent is present.
+	struct floor_terms floor;
+	struct floor_port floor_ports[SIDES];
+	__u64 probe_port;
 	__u64 unreported;  // So many misses have found their queue full. The high half counts what retired programs have let go.
 	__u32 host, cluster; // These are the host's number, and a hash of the cluster's name.
 	__u64 has_pods;
@@ -240,6 +265,14 @@ struct {
 	__type(key, __u32);
 	__type(value, struct agent);
 } agents SEC(".maps");
+
+// Each lane has one. They are not in the slots, which every packet touches.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, MAX_CONNS * SIDES);
+	__type(key, __u32);
+	__type(value, __u64[LANE_TICKS]);
+} floor_tallies SEC(".maps");
 
 struct {
 	__uint(type, BPF_MAP_TYPE_SK_STORAGE);

@@ -1,0 +1,171 @@
+package inplace_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// These are the promise's parts of a port, with the default slice.
+const (
+	floorOfFlow = 0.2
+	floorOfPort = 0.5
+	floorBucket = 0.02
+	withSignals = 1.1 // A port's load has those too.
+)
+
+// rateOf returns what some streams deliver over a second, as a part of a port.
+func rateOf(streams ...*stream) float64 {
+	total := func() (n int64) {
+		for _, s := range streams {
+			n += s.received.Load()
+		}
+		return n
+	}
+	began, before := time.Now(), total()
+	time.Sleep(time.Second)
+	return float64(total()-before) / float64(capacity.Over(time.Since(began)))
+}
+
+// awaitRate waits for a second in which some streams get a part of a port that lies in a range.
+func (b *testbed) awaitRate(least, most float64, streams ...*stream) {
+	b.Helper()
+	b.eventually(fmt.Sprintf("the streams get %v to %v of a port", least, most), func() bool {
+		part := rateOf(streams...)
+		b.Logf("%d streams got %.3f of a port", len(streams), part)
+		return part >= least && part <= most
+	})
+}
+
+func TestADeadAgentsHostGetsTheFloorOfAnExpiredLease(t *testing.T) {
+	testenv.Long(t)
+	for name, c := range map[string]struct {
+		dead  int
+		isNew bool
+	}{
+		"the client's":                      {0, false},
+		"the server's":                      {1, false},
+		"the server's, for new connections": {1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+			if c.isNew {
+				b.inject(fault.KillAgent, c.dead)
+			}
+			var pairs []pair
+			for range 50 { // Most stay idle.
+				pairs = append(pairs, b.connect(0, 1))
+			}
+			b.transfer(pairs[49].server, pairs[49].client, 1)
+			if !c.isNew {
+				b.inject(fault.KillAgent, c.dead)
+			}
+			var streams []*stream
+			for _, want := range []struct {
+				flows int
+				part  float64
+			}{{1, floorOfFlow}, {5, floorOfPort}} {
+				for _, p := range pairs[len(streams):want.flows] {
+					streams = append(streams, flood(p.server, p.client))
+				}
+				b.await(500*coflow.KB, streams...)
+				b.awaitRate(0.9*want.part, 1, streams...)
+				if part := rateOf(streams...); part > 1.05*want.part { // A second may begin with bytes that were paid before it.
+					t.Errorf("%d flows got %.3f of the port", want.flows, part)
+				}
+			}
+			b.finish(streams...)
+		})
+	}
+}
+
+func (b *testbed) setMode(mode coflow.Mode) {
+	must(b.Admin.Admin().UpdateSettings(b.ctx, &apiv1.UpdateSettingsRequest{Settings: &apiv1.Settings{Mode: new(mode.String())}}))
+}
+
+func TestTheOffSwitchReachesAHostWhoseAgentIsDead(t *testing.T) {
+	testenv.Long(t)
+	for dead := range 2 {
+		t.Run(cluster.HostName(dead), func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			old := b.connect(0, 1)
+			b.transfer(old.server, old.client, 1)
+			b.inject(fault.KillAgent, dead)
+			b.setMode(coflow.Observe)
+			for _, p := range []pair{b.connect(0, 1), old} { // The old one is idle at first.
+				up, down := flood(p.client, p.server), flood(p.server, p.client)
+				b.awaitRate(2*floorOfFlow, 1e6, up)
+				b.awaitRate(2*floorOfFlow, 1e6, down)
+				b.finish(up, down)
+			}
+
+			b.setMode(coflow.Enforce)
+			p := b.connect(0, 1)
+			b.awaitRate(0.01, floorOfFlow*1.05, flood(p.server, p.client))
+		})
+	}
+}
+
+func TestAHostThatEnforcesAmongObservingPeersKeepsToTheFloorWithoutItsAgent(t *testing.T) {
+	testenv.Long(t)
+	settings := coflow.DefaultSettings()
+	settings.Mode = coflow.Observe
+	o := intercepting(2)
+	o.Settings = settings
+	b := newTestbed(t, o)
+	must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: cluster.HostName(1), Mode: new("enforce")}))
+	p := b.connect(0, 1)
+	s := flood(p.server, p.client)
+	b.awaitRate(0, 1.05, s)
+	b.inject(fault.KillAgent, 1)
+	b.await(coflow.MB, s)
+	b.expectLoadsUnder(floorOfFlow * withSignals)
+	b.finish(s)
+}
+
+func TestNoPeerHoldsAnythingBackFromAHostWhoseProgramsAreRemoved(t *testing.T) {
+	testenv.Long(t)
+	for removed := range 2 {
+		t.Run(cluster.HostName(removed), func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			claimed, unclaimed := b.claim(b.connect(0, 1), b.register()), b.connect(0, 1)
+			streams := []*stream{flood(claimed.client, claimed.server), flood(unclaimed.server, unclaimed.client)}
+			b.await(100*coflow.KB, streams...)
+			restart := b.inject(fault.KillAgent, removed)
+			b.forgetKernel(removed)
+			later := b.connect(0, 1)
+			streams = append(streams, flood(later.server, later.client))
+			for _, s := range streams {
+				b.awaitRate(2*floorOfFlow, 1e6, s)
+			}
+			b.finish(streams...)
+
+			restart()
+			b.check(b.AwaitLeases(b.ctx))
+			b.expectScheduled(b.connect(0, 1))
+		})
+	}
+}
+
+// Only TCP's probes pass then, every 200 ms.
+func TestAConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "KN1", Symptom: "of the port", Parallel: true}) {
+		return
+	}
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+	b.inject(fault.KillAgent, 0)
+	p := b.connect(0, 1)
+	s := flood(p.server, p.client)
+	b.await(500*coflow.KB, s)
+	if part := rateOf(s); part < 0.9*floorOfFlow {
+		t.Errorf("it got %.3f of the port", part)
+	}
+}
