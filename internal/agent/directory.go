@@ -16,6 +16,13 @@ func (a *Agent) Hosts() []wire.HostEntry {
 	return a.directory.All()
 }
 
+// OwnerRules are those of the cluster's policy.
+func (a *Agent) OwnerRules() []coflow.OwnerRule {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.directory.Owners
+}
+
 // HostNamed finds a host by its name.
 func (a *Agent) HostNamed(name string) (wire.HostEntry, bool) {
 	a.mu.Lock()

@@ -37,3 +37,10 @@ func (s Source) ID() ID {
 
 // Inferred reports whether the ID is a Source's, or one that a leader lists. Nobody registers such a coflow, and it never completes.
 func (id ID) Inferred() bool { return id >= FirstInferred || FirstListed <= id && id < endListed }
+
+// An OwnerRule says whose the unclaimed connections of some users, cgroups or pods are.
+type OwnerRule struct {
+	Kind  string // "users", "cgroups" or "pods"
+	Name  string
+	Owner string // a tenant, perhaps with an urgency
+}

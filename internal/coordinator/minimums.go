@@ -15,15 +15,11 @@ import (
 // assumedCapacity stands for the ports of a cluster that knows of none yet.
 const assumedCapacity = 1e7 * coflow.Mbps
 
-// checkBounds refuses a change after which the minimums would not fit the slowest or the fastest port.
-func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configure) error {
-	tenants := old.TenantsAfter(*change)
-	if !slices.ContainsFunc(tenants, func(t coflow.TenantEntry) bool { return t.Min.IsSet() }) {
-		return nil
-	}
+// fitOf returns a check of tenants' bounds against the slowest port and the fastest.
+func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.TenantEntry) error {
 	var capacities []coflow.Rate
 	views := c.hostViews()
-	for _, h := range old.Hosts {
+	for _, h := range s.Hosts {
 		if capacity := cmp.Or(h.Capacity, views[h.ID].Capacity); capacity > 0 && !h.Expired() {
 			capacities = append(capacities, capacity)
 		}
@@ -31,8 +27,15 @@ func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configur
 	if len(capacities) == 0 {
 		capacities = append(capacities, assumedCapacity)
 	}
-	settings := cmp.Or(change.Settings, &old.Settings)
-	if err := cmp.Or(settings.CheckBounds(tenants, slices.Min(capacities)), settings.CheckBounds(tenants, slices.Max(capacities))); err != nil {
+	slowest, fastest := slices.Min(capacities), slices.Max(capacities)
+	return func(settings coflow.Settings, tenants []coflow.TenantEntry) error {
+		return cmp.Or(settings.CheckBounds(tenants, slowest), settings.CheckBounds(tenants, fastest))
+	}
+}
+
+// checkBounds refuses a change after which the minimums would not fit.
+func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configure) error {
+	if err := c.fitOf(old)(*cmp.Or(change.Settings, &old.Settings), old.TenantsAfter(*change)); err != nil {
 		return invalid("minimum: %v", err)
 	}
 	return nil

@@ -205,7 +205,7 @@ func (c *Coordinator) directory() wire.Directory {
 			NameInDNS: h.NameInDNS, Rack: h.Rack, Uplink: uplinks[h.Rack], Released: h.Released, Latecomer: latecomers[h.ID],
 		})
 	}
-	d.Tenants = s.TenantEntries()
+	d.Tenants, d.Owners = s.TenantEntries(), s.Owners
 	var err error
 	d.Signature, err = c.node.Trust.SignDirectory(d.Signed())
 	if err != nil {

@@ -238,3 +238,38 @@ func TestJoinTokensAdmitOnlyWhomTheyShould(t *testing.T) {
 		t.Errorf("a removed host renewed its certificate: %+v", o)
 	}
 }
+
+func TestAPolicyFileIsAppliedWholeAndOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	file := filepath.Join(t.TempDir(), "policy.toml")
+	write := func(text string) { check(t, os.WriteFile(file, []byte(text), 0o600)) }
+	s.register(t, "bob")
+	before := s.admin(t, "export")
+	write("[settings]\nslice = 0.2\n[tenants.ann]\nmin = '30%'\n")
+	const changes = "~ settings.slice = 0.2, was 0.1\n+ tenants.ann.min = 30%"
+	if got := s.admin(t, "diff -f "+file); got != changes {
+		t.Errorf("diff says %q", got)
+	}
+	for _, refused := range []string{
+		s.as(s.Layout.AdminToken(), "apply --prune -f "+file), // bob has a coflow
+		s.as(s.Layout.TenantToken("ann"), "apply -f "+file),
+		s.as(s.Layout.TenantToken("ann"), "export"),
+	} {
+		if o := run(t, refused); o.code == 0 {
+			t.Errorf("%s: %+v", refused, o)
+		}
+	}
+	if after := s.admin(t, "export"); after != before {
+		t.Errorf("the policy was\n%s\nand is\n%s", before, after)
+	}
+	for _, want := range []string{changes, ""} {
+		if got := s.admin(t, "apply -f "+file); got != want {
+			t.Errorf("apply says %q, want %q", got, want)
+		}
+	}
+	write(s.admin(t, "export"))
+	if got := s.admin(t, "diff --prune -f "+file); got != "" {
+		t.Errorf("the cluster's own file would change %q", got)
+	}
+}

@@ -43,17 +43,24 @@ func (s *Service) followCgroups(ctx context.Context) {
 		_, err := os.Stat(filepath.Join(root, "cgroup.controllers"))
 		return err == nil
 	})
-	if i < 0 {
-		s.log.Error("in_place.cgroups needs version 2 of the cgroup file system, so connections go by their users", "tried", cgroupRoots)
-		return
-	}
 	for {
+		var patterns map[string]string
+		var found map[uint64]owner
+		s.agent.WithLock(func() { patterns = s.owners.rules.Cgroups })
 		began := time.Now()
-		found := searchCgroups(cgroupRoots[i], s.node.InPlace.Cgroups)
+		if i >= 0 {
+			found = searchCgroups(cgroupRoots[i], patterns)
+		} else if len(patterns) > 0 {
+			s.log.Error("in_place.cgroups needs version 2 of the cgroup file system, so connections go by their users", "tried", cgroupRoots)
+			return
+		}
 		rest := restPerSearch * time.Since(began)
 		s.agent.WithLock(func() {
 			was := s.owners.cgroups.byNumber
 			s.owners.cgroups.byNumber = found
+			if maps.Equal(was, found) {
+				return
+			}
 			for _, c := range s.byNumber {
 				if found[c.Cgroup()] != was[c.Cgroup()] {
 					c.followTenant()

@@ -127,6 +127,7 @@ func (s *Service) watchMisses(ctx context.Context) {
 	for clock.Pause(ctx, missPeriod) {
 		s.attendTo(s.kernel.Misses())
 		s.locateHosts(ctx)
+		s.followPolicy()
 	}
 }
 

@@ -293,3 +293,13 @@ func TestACgroupGoesBeforeTheUser(t *testing.T) {
 		t.Errorf("its coflow is %+v", cf)
 	}
 }
+
+func TestARunningConnectionFollowsThePolicysOwners(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	p := b.connectAsStranger(0, 1)
+	running := flood(p.client, p.server)
+	b.await(100*coflow.KB, running)
+	must(b.Admin.Admin().ApplyPolicy(b.ctx, &apiv1.ApplyPolicyRequest{Toml: "[owners.users]\n65534 = '" + evader + ":background'"}))
+	b.awaitInferred(client.Active, 100*coflow.KB)
+	b.finish(running)
+}

@@ -289,9 +289,8 @@ func (s *Service) Run(ctx context.Context) {
 	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
 	if intercepts {
 		s.locateHosts(ctx)
+		s.followPolicy()
 		helpers.Go(func() { s.watchMisses(ctx) })
-	}
-	if len(s.node.InPlace.Cgroups) > 0 {
 		helpers.Go(func() { s.followCgroups(ctx) })
 	}
 	helpers.Go(func() {

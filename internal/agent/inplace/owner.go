@@ -6,9 +6,13 @@ import (
 	"log/slog"
 	"net/netip"
 	"os/user"
+	"slices"
 	"strconv"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/kube"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // An owner is whose a connection is, as far as the host that opened it can tell.
@@ -20,15 +24,19 @@ type owner struct {
 
 // owners holds the operator's rules for finding an owner.
 type owners struct {
-	pods          map[netip.Addr]owner // Kubernetes has told of these.
-	cgroups       cgroupOwners
-	users         map[uint32]owner
-	defaultTenant string
+	policy  []coflow.OwnerRule // the cluster's, as of the last look
+	rules   config.InPlace     // the agent's own, with those added
+	pods    map[netip.Addr]kube.Pod
+	cgroups cgroupOwners
+	users   map[uint32]owner
 }
 
 func newOwners(p config.InPlace, log *slog.Logger) owners {
-	o := owners{users: map[uint32]owner{}, defaultTenant: p.DefaultTenant}
-	o.cgroups.outdated = make(chan struct{}, 1)
+	return owners{rules: p, users: findUsers(p, log), cgroups: cgroupOwners{outdated: make(chan struct{}, 1)}}
+}
+
+func findUsers(p config.InPlace, log *slog.Logger) map[uint32]owner {
+	users := map[uint32]owner{}
 	for name, tenant := range p.Users {
 		id := name
 		if known, err := user.Lookup(name); err == nil {
@@ -39,16 +47,39 @@ func newOwners(p config.InPlace, log *slog.Logger) owners {
 			log.Warn("in_place.users names a user that is not in /etc/passwd; give its number", "user", name)
 			continue
 		}
-		o.users[uint32(number)] = owner{Tenant: tenant, Application: "user " + name}
+		users[uint32(number)] = owner{Tenant: tenant, Application: "user " + name}
 	}
-	return o
+	return users
+}
+
+// followPolicy moves connections to their new owners once the cluster's rules have changed. Its calls must not overlap, and it
+// must not be called with the agent's lock, since it may read files.
+func (s *Service) followPolicy() {
+	policy := s.agent.OwnerRules()
+	if slices.Equal(policy, s.owners.policy) {
+		return
+	}
+	rules := s.node.InPlace.WithOwners(policy)
+	users := findUsers(rules, s.log)
+	s.agent.WithLock(func() {
+		s.owners.policy, s.owners.rules, s.owners.users = policy, rules, users
+		for _, c := range s.byNumber {
+			if cl := c.current(); cl != nil && cl.isUnclaimed() {
+				c.followTenant()
+				c.update()
+			}
+		}
+	})
+	clock.Wake(s.owners.cgroups.outdated)
 }
 
 // owner goes by the first rule that fits.
 func (c *connection) owner() owner {
 	o := &c.service.owners
-	if c.goesByPod() {
-		return cmp.Or(o.pods[c.Local.Addr()], owner{Tenant: o.defaultTenant, Application: "unknown pods"})
+	if pod, known := o.pods[c.Local.Addr()]; c.goesByPod() && known {
+		return ownerOfPod(pod, o.rules)
+	} else if c.goesByPod() {
+		return owner{Tenant: o.rules.DefaultTenant, Application: "unknown pods"}
 	}
-	return cmp.Or(o.cgroups.of(c.Cgroup()), o.users[c.User()], owner{Tenant: o.defaultTenant, Application: fmt.Sprint("user ", c.User())})
+	return cmp.Or(o.cgroups.of(c.Cgroup()), o.users[c.User()], owner{Tenant: o.rules.DefaultTenant, Application: fmt.Sprint("user ", c.User())})
 }

@@ -3,6 +3,7 @@ package inplace
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/netip"
 	"strings"
 	"time"
@@ -61,9 +62,6 @@ func (s *Service) followKubernetes(ctx context.Context) {
 }
 
 func (s *Service) takePods(pods map[netip.Addr]kube.Pod) {
-	found := map[netip.Addr]owner{}
-	for address, pod := range pods {
-		found[address] = ownerOfPod(pod, s.node.InPlace)
-	}
+	found := maps.Clone(pods)
 	s.agent.WithLock(func() { s.owners.pods, s.kubernetesFault = found, "" })
 }

@@ -160,8 +160,9 @@ func (c *connection) followTenant() {
 	if cl == nil || !cl.Ours || !cl.isUnclaimed() {
 		return
 	}
-	now := c.inferMembership().Source
-	if now != cl.Source && now.Tenant != noTenant.Tenant && !c.isOfUnknownPod() || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
+	now := c.inferMembership()
+	isOthers := now.Source != cl.Source || now.Urgency != cl.Urgency
+	if isOthers && now.Source.Tenant != noTenant.Tenant && !c.isOfUnknownPod() || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
 		cl.abort(nil)
 	}
 }

@@ -43,6 +43,11 @@ func encodeConfigure(c Configure) *storev1.Configure {
 			return &storev1.Uplink{Rack: u.Rack, Capacity: float64(u.Capacity)}
 		})}
 	}
+	if c.Owners != nil {
+		out.Owners = &storev1.OwnerRules{All: each(*c.Owners, func(r coflow.OwnerRule) *storev1.OwnerRule {
+			return &storev1.OwnerRule{Kind: r.Kind, Name: r.Name, Owner: r.Owner}
+		})}
+	}
 	if c.Issuers != nil {
 		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
 	}
@@ -54,6 +59,11 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
 		Generation: in.Generation, Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
 		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts), Branch: coflow.Branch(in.Branch),
+	}
+	if in.Owners != nil {
+		c.Owners = new(each(in.Owners.All, func(r *storev1.OwnerRule) coflow.OwnerRule {
+			return coflow.OwnerRule{Kind: r.Kind, Name: r.Name, Owner: r.Owner}
+		}))
 	}
 	if s := in.Settings; s != nil {
 		c.Settings = &coflow.Settings{
@@ -93,7 +103,7 @@ func encodeSetup(s *Setup) *storev1.Configure {
 		Revision: s.Revision, Epoch: s.Epoch, Settings: &s.Settings, Limits: &s.Limits, Admins: s.Admins, Invited: &s.Invited, Added: &s.Added,
 		Tenants: s.Tenants, Hosts: s.Hosts, RemoveTenants: s.FormerTenants, RemoveHosts: s.FormerHosts,
 		Expiries: &s.Expiries, Issuers: &s.Issuers, Protocol: s.protocol, Life: s.life, Era: s.Era,
-		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls, Uplinks: &s.Uplinks,
+		Generation: s.Generation, Revoked: &s.Revoked, Calls: s.Calls, Uplinks: &s.Uplinks, Owners: &s.Owners,
 	})
 	out.Forks = each(s.Forks, func(f coflow.Fork) *storev1.Fork {
 		return &storev1.Fork{Branch: uint64(f.Branch), FirstHost: uint32(f.FirstHost), FirstTenant: uint32(f.FirstTenant)}
@@ -111,7 +121,7 @@ func (d *decoder) setup(in *storev1.Configure) *Setup {
 		Tenants: c.Tenants, Hosts: c.Hosts, FormerTenants: c.RemoveTenants, FormerHosts: c.RemoveHosts,
 		Expiries: *cmp.Or(c.Expiries, new([]Expiry)), Issuers: *cmp.Or(c.Issuers, new([]Issuer)), protocol: c.Protocol,
 		life: c.Life, Era: c.Era, Generation: c.Generation, Revoked: *cmp.Or(c.Revoked, new([]Expiry)), Calls: c.Calls,
-		Uplinks: *cmp.Or(c.Uplinks, new([]Uplink)),
+		Uplinks: *cmp.Or(c.Uplinks, new([]Uplink)), Owners: *cmp.Or(c.Owners, new([]coflow.OwnerRule)),
 		Forks: each(in.Forks, func(f *storev1.Fork) coflow.Fork {
 			return coflow.Fork{Branch: coflow.Branch(f.Branch), FirstHost: coflow.Host(f.FirstHost), FirstTenant: coflow.Tenant(f.FirstTenant)}
 		}),

@@ -54,7 +54,7 @@ func (s *Setup) indexIdentity() error {
 		s.expiries[e.Token] = e.At
 	}
 	for n, i := range s.Issuers {
-		err := i.validate()
+		err := i.Validate()
 		if slices.ContainsFunc(s.Issuers[:n], func(other Issuer) bool { return other.Name == i.Name }) {
 			err = errors.New("another issuer has that name")
 		}
@@ -65,7 +65,7 @@ func (s *Setup) indexIdentity() error {
 	return nil
 }
 
-func (i Issuer) validate() error {
+func (i Issuer) Validate() error {
 	switch {
 	case !coflow.ValidName(i.Name):
 		return fmt.Errorf("a name is 1 to %d printable bytes", MaxName)

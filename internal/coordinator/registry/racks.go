@@ -59,7 +59,8 @@ func (s *Setup) WithUplink(rack string, capacity coflow.Rate) *[]Uplink {
 	return &uplinks
 }
 
-func checkRackName(name string) error {
+// CheckRackName says whether a name will do for a rack.
+func CheckRackName(name string) error {
 	if !coflow.ValidName(name) || strings.ContainsAny(name, " ,") {
 		return fmt.Errorf("a rack's name is 1 to %d printable bytes, with no spaces or commas", MaxName)
 	}
@@ -71,7 +72,7 @@ func checkUplinks(uplinks []Uplink) error {
 		return fmt.Errorf("%w rack: %d have a capacity already: set that of a former one to 0", ErrInvalid, maxUplinks)
 	}
 	for _, u := range uplinks {
-		if err := checkRackName(u.Rack); err != nil {
+		if err := CheckRackName(u.Rack); err != nil {
 			return fmt.Errorf("%w rack %.64q: %w", ErrInvalid, u.Rack, err)
 		}
 		if !(u.Capacity >= coflow.Mbps/100 && u.Capacity <= 1e9*coflow.Mbps) {

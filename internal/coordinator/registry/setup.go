@@ -91,6 +91,7 @@ type Setup struct {
 	Tenants    []Tenant // sorted by ID
 	Hosts      []Host   // sorted by ID
 	Uplinks    []Uplink
+	Owners     []coflow.OwnerRule
 	Invited    []Invitation
 	Added      []Member
 	Expiries   []Expiry
@@ -238,6 +239,7 @@ type Configure struct {
 	Revoked  *[]Expiry
 	Issuers  *[]Issuer
 	Uplinks  *[]Uplink
+	Owners   *[]coflow.OwnerRule
 	Calls    []AdminCall // added
 
 	Tenants       []Tenant // added, or replaced by ID
@@ -250,7 +252,7 @@ type Configure struct {
 const eraBits = 20
 
 func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	next, err := r.setup.with(c)
+	next, err := r.setup.After(c)
 	if err != nil {
 		return Coflow{}, err
 	}
@@ -293,8 +295,8 @@ func (r *Registry) setSetup(s *Setup) {
 // membersStep is how far a change of members raises the revision. The entries of stored logs count on it.
 const membersStep = 1 << 20
 
-// with returns the setup that follows from a change, or an error if that would not be valid.
-func (s *Setup) with(c Configure) (*Setup, error) {
+// After returns the setup that follows from a change, or an error if that would not be valid.
+func (s *Setup) After(c Configure) (*Setup, error) {
 	if c.Revision != s.Revision {
 		return nil, fmt.Errorf("%w: the setup was changed meanwhile: try again", ErrConflict)
 	}
@@ -315,6 +317,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 	next.Added = *cmp.Or(c.Added, &s.Added)
 	next.Expiries = *cmp.Or(c.Expiries, &s.Expiries)
 	next.Uplinks = *cmp.Or(c.Uplinks, &s.Uplinks)
+	next.Owners = *cmp.Or(c.Owners, &s.Owners)
 	next.Issuers = *cmp.Or(c.Issuers, &s.Issuers)
 	if len(c.Calls) > 0 {
 		next.Calls = slices.Concat(s.Calls, c.Calls)
@@ -335,7 +338,7 @@ func (s *Setup) with(c Configure) (*Setup, error) {
 
 // index checks the setup and builds its look-up tables.
 func (s *Setup) index() error {
-	if err := cmp.Or(s.Settings.Validate(), s.Limits.validate()); err != nil {
+	if err := cmp.Or(s.Settings.Validate(), s.Limits.Validate()); err != nil {
 		return fmt.Errorf("%w settings: %w", ErrInvalid, err)
 	}
 	err := checkUplinks(s.Uplinks)
@@ -381,7 +384,8 @@ func CheckTimeLimit(d time.Duration) error {
 	return nil
 }
 
-func (l Limits) validate() error {
+// Validate says what is wrong with the limits, if anything.
+func (l Limits) Validate() error {
 	if min(l.Active, l.TenantActive, l.TenantQueued, l.Retained) < 0 {
 		return fmt.Errorf("a limit is negative: set it to a count, or to 0 for the default")
 	}
@@ -398,7 +402,8 @@ func (l Limits) validate() error {
 	return nil
 }
 
-func (t Tenant) validate() error {
+// Validate says what is wrong with the tenant's terms, if anything.
+func (t Tenant) Validate() error {
 	switch {
 	case !(t.Weight >= 1e-3 && t.Weight <= 1e6):
 		return fmt.Errorf("its weight is %g: set it between 0.001 and 1000000", t.Weight)
@@ -411,9 +416,10 @@ func (t Tenant) validate() error {
 var hostAndPort = regexp.MustCompile(`^([^:\[\] ]+|\[[^\[\] ]+\]):[1-9][0-9]{0,4}$`)
 
 // Valid reports whether a setup could hold the host.
-func (h Host) Valid() bool { return h.validate() == nil }
+func (h Host) Valid() bool { return h.Validate() == nil }
 
-func (h Host) validate() error {
+// Validate says why a setup could not hold the host, if it could not.
+func (h Host) Validate() error {
 	if h.ID > coflow.MaxHost {
 		return fmt.Errorf("its number is %d: number hosts from 0, and at most up to %d", h.ID, coflow.MaxHost)
 	}
@@ -428,7 +434,7 @@ func (h Host) validate() error {
 		return fmt.Errorf("its address is %q: give it as host:port", h.Address)
 	}
 	if h.Rack != "" {
-		return checkRackName(h.Rack)
+		return CheckRackName(h.Rack)
 	}
 	return nil
 }
@@ -436,7 +442,7 @@ func (h Host) validate() error {
 // An entry is a Tenant or a Host.
 type entry[ID ~uint32] interface {
 	identity() (ID, string)
-	validate() error
+	Validate() error
 }
 
 func (t Tenant) identity() (coflow.Tenant, string) { return t.ID, t.Name }
@@ -511,7 +517,7 @@ func indexNames[ID ~uint32, E entry[ID]](kind string, entries []E) (map[string]I
 	for _, e := range entries {
 		id, name := e.identity()
 		name, rest = rest[:len(name)], rest[len(name):]
-		err := e.validate()
+		err := e.Validate()
 		if _, taken := names[name]; taken {
 			err = fmt.Errorf("another %s has that name", kind)
 		} else if !coflow.ValidName(name) || strings.ContainsAny(name, " ,") {

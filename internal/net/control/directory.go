@@ -21,12 +21,13 @@ const hostsPerPage, tenantsPage = 32, 1 << 31
 // swapTenants exchanges what belongs on tenantsPage.
 func swapTenants(a, b *wire.Directory) {
 	a.Tenants, b.Tenants = b.Tenants, a.Tenants
+	a.Owners, b.Owners = b.Owners, a.Owners
 	a.RevokedTokens, b.RevokedTokens = b.RevokedTokens, a.RevokedTokens
 	a.StandIns, b.StandIns = b.StandIns, a.StandIns
 }
 
 func listsNothing(d *wire.Directory) bool {
-	return len(d.Hosts)+len(d.Tenants)+len(d.RevokedTokens)+len(d.StandIns) == 0
+	return len(d.Hosts)+len(d.Tenants)+len(d.Owners)+len(d.RevokedTokens)+len(d.StandIns) == 0
 }
 
 func pageOf(h coflow.Host) uint32 { return 1 + uint32(h)/hostsPerPage }

@@ -128,6 +128,7 @@ type Directory struct {
 	Version       SetupVersion
 	Settings      coflow.Settings
 	Tenants       []TenantEntry
+	Owners        []coflow.OwnerRule
 	Life          coflow.Life
 	// Numbers are given out in rising order, and never twice. So a host or tenant that is not listed is revoked if its number
 	// is below these: it was removed, or a restore has undone it. With a higher number it may be newer than this directory.
@@ -193,6 +194,11 @@ func (d *Directory) walk(f *fields) {
 		integer(f, 1, &fork.Branch)
 		integer(f, 2, &fork.FirstHost)
 		integer(f, 3, &fork.FirstTenant)
+	})
+	list(f, 25, &d.Owners, func(r *coflow.OwnerRule, f *fields) {
+		text(f, 1, &r.Kind)
+		text(f, 2, &r.Name)
+		text(f, 3, &r.Owner)
 	})
 }
 

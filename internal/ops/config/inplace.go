@@ -71,10 +71,18 @@ func CutUrgency(owner string) (tenant string, _ coflow.Urgency, _ error) {
 	return tenant, urgency, nil
 }
 
+// CheckCgroup says whether a key will do in a map of cgroups.
+func CheckCgroup(pattern string) error {
+	if _, err := filepath.Match(pattern, ""); err != nil || !filepath.IsAbs(pattern) || filepath.Clean(pattern) != pattern {
+		return fmt.Errorf("cgroups has %q: give a path as in /proc/self/cgroup, or a pattern such as \"/system.slice/trino*\"", pattern)
+	}
+	return nil
+}
+
 func (p InPlace) check(tunnelPorts Ports) error {
 	for pattern := range p.Cgroups {
-		if _, err := filepath.Match(pattern, ""); err != nil || !filepath.IsAbs(pattern) || filepath.Clean(pattern) != pattern {
-			return fmt.Errorf("cgroups has %q: give a path as in /proc/self/cgroup, or a pattern such as \"/system.slice/trino*\"", pattern)
+		if err := CheckCgroup(pattern); err != nil {
+			return err
 		}
 	}
 	for _, owners := range []map[string]string{p.Cgroups, p.Users, p.PodTenants, {"": p.DefaultTenant}} {

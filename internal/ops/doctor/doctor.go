@@ -69,6 +69,7 @@ func Examine(ctx context.Context, p Target) ([]Finding, error) {
 	e.credentials()
 	e.coordinators(ctx)
 	e.settings()
+	e.drift()
 	e.agents()
 	e.versions()
 	e.certificates(e.reachability(ctx))

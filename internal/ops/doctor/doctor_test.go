@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/priority"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -72,5 +74,25 @@ func TestTheClustersDoctorNamesAHostThatCannotScheduleInPlace(t *testing.T) {
 	e.agents()
 	if f := e.findings[0]; f.Verdict != Warning || !strings.Contains(f.Detail, "unscheduled on h1") {
 		t.Errorf("the doctor says %+v", f)
+	}
+}
+
+func TestWhatAFileSaysInVainIsNamed(t *testing.T) {
+	file := config.Default("lab")
+	file.Tenants = []config.Tenant{{Name: "etl", Weight: 1}}
+	usual := file.Settings.Core()
+	status := &apiv1.GetStatusResponse{
+		Settings: &apiv1.Settings{Policy: new("default"), Slice: new(0.2), Scale: &usual.Scale, Lease: durationpb.New(usual.Lease), ShareLag: durationpb.New(usual.Lag())},
+		Tenants:  []*apiv1.Tenant{{Name: "etl", Weight: 2}},
+	}
+	e := examination{Target: Target{Config: file}, status: status}
+	e.drift()
+	if len(e.findings) > 0 {
+		t.Errorf("a file of defaults gives %+v", e.findings)
+	}
+	file.Settings.Slice, file.Tenants[0].Weight = 0.2, 3
+	e.drift()
+	if len(e.findings) != 1 || !strings.Contains(e.findings[0].Detail, ": the weight of etl is 3 there, and 2 in the cluster.") {
+		t.Errorf("got %+v", e.findings)
 	}
 }

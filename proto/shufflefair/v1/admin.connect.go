@@ -39,6 +39,12 @@ const (
 	// AdminServiceUpdateSettingsProcedure is the fully-qualified name of the AdminService's
 	// UpdateSettings RPC.
 	AdminServiceUpdateSettingsProcedure = "/shufflefair.v1.AdminService/UpdateSettings"
+	// AdminServiceApplyPolicyProcedure is the fully-qualified name of the AdminService's ApplyPolicy
+	// RPC.
+	AdminServiceApplyPolicyProcedure = "/shufflefair.v1.AdminService/ApplyPolicy"
+	// AdminServiceExportPolicyProcedure is the fully-qualified name of the AdminService's ExportPolicy
+	// RPC.
+	AdminServiceExportPolicyProcedure = "/shufflefair.v1.AdminService/ExportPolicy"
 	// AdminServiceFinishUpgradeProcedure is the fully-qualified name of the AdminService's
 	// FinishUpgrade RPC.
 	AdminServiceFinishUpgradeProcedure = "/shufflefair.v1.AdminService/FinishUpgrade"
@@ -82,6 +88,10 @@ type AdminServiceClient interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
+	// ApplyPolicy makes the settings, tenants, racks and owners agree with a policy file, in one commit.
+	ApplyPolicy(context.Context, *ApplyPolicyRequest) (*ApplyPolicyResponse, error)
+	// ExportPolicy gives those as such a file.
+	ExportPolicy(context.Context, *ExportPolicyRequest) (*ExportPolicyResponse, error)
 	// FinishUpgrade returns the cluster's protocol. It changes nothing, since a release's first leader raises that by itself.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
@@ -133,6 +143,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceUpdateSettingsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("UpdateSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		applyPolicy: connect.NewClient[ApplyPolicyRequest, ApplyPolicyResponse](
+			httpClient,
+			baseURL+AdminServiceApplyPolicyProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ApplyPolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		exportPolicy: connect.NewClient[ExportPolicyRequest, ExportPolicyResponse](
+			httpClient,
+			baseURL+AdminServiceExportPolicyProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ExportPolicy")),
 			connect.WithClientOptions(opts...),
 		),
 		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
@@ -221,6 +243,8 @@ type adminServiceClient struct {
 	getStatus      *connect.Client[GetStatusRequest, GetStatusResponse]
 	getMember      *connect.Client[GetMemberRequest, GetMemberResponse]
 	updateSettings *connect.Client[UpdateSettingsRequest, UpdateSettingsResponse]
+	applyPolicy    *connect.Client[ApplyPolicyRequest, ApplyPolicyResponse]
+	exportPolicy   *connect.Client[ExportPolicyRequest, ExportPolicyResponse]
 	finishUpgrade  *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 	putTenant      *connect.Client[PutTenantRequest, PutTenantResponse]
 	removeTenant   *connect.Client[RemoveTenantRequest, RemoveTenantResponse]
@@ -257,6 +281,24 @@ func (c *adminServiceClient) GetMember(ctx context.Context, req *GetMemberReques
 // UpdateSettings calls shufflefair.v1.AdminService.UpdateSettings.
 func (c *adminServiceClient) UpdateSettings(ctx context.Context, req *UpdateSettingsRequest) (*UpdateSettingsResponse, error) {
 	response, err := c.updateSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ApplyPolicy calls shufflefair.v1.AdminService.ApplyPolicy.
+func (c *adminServiceClient) ApplyPolicy(ctx context.Context, req *ApplyPolicyRequest) (*ApplyPolicyResponse, error) {
+	response, err := c.applyPolicy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ExportPolicy calls shufflefair.v1.AdminService.ExportPolicy.
+func (c *adminServiceClient) ExportPolicy(ctx context.Context, req *ExportPolicyRequest) (*ExportPolicyResponse, error) {
+	response, err := c.exportPolicy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -388,6 +430,10 @@ type AdminServiceHandler interface {
 	// GetMember describes the member that is asked, and takes any token. It is never forwarded.
 	GetMember(context.Context, *GetMemberRequest) (*GetMemberResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error)
+	// ApplyPolicy makes the settings, tenants, racks and owners agree with a policy file, in one commit.
+	ApplyPolicy(context.Context, *ApplyPolicyRequest) (*ApplyPolicyResponse, error)
+	// ExportPolicy gives those as such a file.
+	ExportPolicy(context.Context, *ExportPolicyRequest) (*ExportPolicyResponse, error)
 	// FinishUpgrade returns the cluster's protocol. It changes nothing, since a release's first leader raises that by itself.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// PutTenant adds a tenant, or updates the one of that name.
@@ -435,6 +481,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceUpdateSettingsProcedure,
 		svc.UpdateSettings,
 		connect.WithSchema(adminServiceMethods.ByName("UpdateSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceApplyPolicyHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceApplyPolicyProcedure,
+		svc.ApplyPolicy,
+		connect.WithSchema(adminServiceMethods.ByName("ApplyPolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceExportPolicyHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceExportPolicyProcedure,
+		svc.ExportPolicy,
+		connect.WithSchema(adminServiceMethods.ByName("ExportPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceFinishUpgradeHandler := connect.NewUnaryHandlerSimple(
@@ -523,6 +581,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetMemberHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateSettingsProcedure:
 			adminServiceUpdateSettingsHandler.ServeHTTP(w, r)
+		case AdminServiceApplyPolicyProcedure:
+			adminServiceApplyPolicyHandler.ServeHTTP(w, r)
+		case AdminServiceExportPolicyProcedure:
+			adminServiceExportPolicyHandler.ServeHTTP(w, r)
 		case AdminServiceFinishUpgradeProcedure:
 			adminServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		case AdminServicePutTenantProcedure:
@@ -568,6 +630,14 @@ func (UnimplementedAdminServiceHandler) GetMember(context.Context, *GetMemberReq
 
 func (UnimplementedAdminServiceHandler) UpdateSettings(context.Context, *UpdateSettingsRequest) (*UpdateSettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.UpdateSettings is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ApplyPolicy(context.Context, *ApplyPolicyRequest) (*ApplyPolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.ApplyPolicy is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ExportPolicy(context.Context, *ExportPolicyRequest) (*ExportPolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.AdminService.ExportPolicy is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error) {

@@ -1627,6 +1627,193 @@ func (x *UpdateSettingsResponse) GetLimits() *Limits {
 	return nil
 }
 
+type ApplyPolicyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Toml  string                 `protobuf:"bytes,1,opt,name=toml,proto3" json:"toml,omitempty"`
+	// Also remove the tenants, racks and owners that the file leaves out.
+	Prune bool `protobuf:"varint,2,opt,name=prune,proto3" json:"prune,omitempty"`
+	// Only check the file, and say what it would change.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyPolicyRequest) Reset() {
+	*x = ApplyPolicyRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyPolicyRequest) ProtoMessage() {}
+
+func (x *ApplyPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyPolicyRequest.ProtoReflect.Descriptor instead.
+func (*ApplyPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ApplyPolicyRequest) GetToml() string {
+	if x != nil {
+		return x.Toml
+	}
+	return ""
+}
+
+func (x *ApplyPolicyRequest) GetPrune() bool {
+	if x != nil {
+		return x.Prune
+	}
+	return false
+}
+
+func (x *ApplyPolicyRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ApplyPolicyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A line for each value that is added (+), changed (~) or removed (-).
+	Changes       []string `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyPolicyResponse) Reset() {
+	*x = ApplyPolicyResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyPolicyResponse) ProtoMessage() {}
+
+func (x *ApplyPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyPolicyResponse.ProtoReflect.Descriptor instead.
+func (*ApplyPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ApplyPolicyResponse) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type ExportPolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPolicyRequest) Reset() {
+	*x = ExportPolicyRequest{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPolicyRequest) ProtoMessage() {}
+
+func (x *ExportPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPolicyRequest.ProtoReflect.Descriptor instead.
+func (*ExportPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+type ExportPolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Toml          string                 `protobuf:"bytes,1,opt,name=toml,proto3" json:"toml,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPolicyResponse) Reset() {
+	*x = ExportPolicyResponse{}
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPolicyResponse) ProtoMessage() {}
+
+func (x *ExportPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPolicyResponse.ProtoReflect.Descriptor instead.
+func (*ExportPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExportPolicyResponse) GetToml() string {
+	if x != nil {
+		return x.Toml
+	}
+	return ""
+}
+
 type PutTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name like data/etl makes it a team of the department data, which is added too if it is new.
@@ -1646,7 +1833,7 @@ type PutTenantRequest struct {
 
 func (x *PutTenantRequest) Reset() {
 	*x = PutTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1845,7 @@ func (x *PutTenantRequest) String() string {
 func (*PutTenantRequest) ProtoMessage() {}
 
 func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1858,7 @@ func (x *PutTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantRequest.ProtoReflect.Descriptor instead.
 func (*PutTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutTenantRequest) GetName() string {
@@ -1725,7 +1912,7 @@ type PutTenantResponse struct {
 
 func (x *PutTenantResponse) Reset() {
 	*x = PutTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1924,7 @@ func (x *PutTenantResponse) String() string {
 func (*PutTenantResponse) ProtoMessage() {}
 
 func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1937,7 @@ func (x *PutTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTenantResponse.ProtoReflect.Descriptor instead.
 func (*PutTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutTenantResponse) GetTenant() *Tenant {
@@ -1769,7 +1956,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1968,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1981,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -1812,7 +1999,7 @@ type RemoveTenantResponse struct {
 
 func (x *RemoveTenantResponse) Reset() {
 	*x = RemoveTenantResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2011,7 @@ func (x *RemoveTenantResponse) String() string {
 func (*RemoveTenantResponse) ProtoMessage() {}
 
 func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2024,7 @@ func (x *RemoveTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantResponse.ProtoReflect.Descriptor instead.
 func (*RemoveTenantResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type PutJobsRequest struct {
@@ -1851,7 +2038,7 @@ type PutJobsRequest struct {
 
 func (x *PutJobsRequest) Reset() {
 	*x = PutJobsRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2050,7 @@ func (x *PutJobsRequest) String() string {
 func (*PutJobsRequest) ProtoMessage() {}
 
 func (x *PutJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2063,7 @@ func (x *PutJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutJobsRequest.ProtoReflect.Descriptor instead.
 func (*PutJobsRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutJobsRequest) GetTenant() string {
@@ -1905,7 +2092,7 @@ type JobRuns struct {
 
 func (x *JobRuns) Reset() {
 	*x = JobRuns{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2104,7 @@ func (x *JobRuns) String() string {
 func (*JobRuns) ProtoMessage() {}
 
 func (x *JobRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2117,7 @@ func (x *JobRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRuns.ProtoReflect.Descriptor instead.
 func (*JobRuns) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JobRuns) GetJob() string {
@@ -1955,7 +2142,7 @@ type PutJobsResponse struct {
 
 func (x *PutJobsResponse) Reset() {
 	*x = PutJobsResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2154,7 @@ func (x *PutJobsResponse) String() string {
 func (*PutJobsResponse) ProtoMessage() {}
 
 func (x *PutJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2167,7 @@ func (x *PutJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutJobsResponse.ProtoReflect.Descriptor instead.
 func (*PutJobsResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 // Give either a tenant or admin.
@@ -1996,7 +2183,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2195,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2208,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -2056,7 +2243,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2255,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2268,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -2107,7 +2294,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2306,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[27]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2319,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2153,7 +2340,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2352,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[28]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2365,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTokenResponse) GetUnknown() bool {
@@ -2208,7 +2395,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2407,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[29]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2420,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Issuer) GetName() string {
@@ -2292,7 +2479,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2491,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[30]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2504,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rule) GetClaim() string {
@@ -2357,7 +2544,7 @@ type PutIssuerRequest struct {
 
 func (x *PutIssuerRequest) Reset() {
 	*x = PutIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2556,7 @@ func (x *PutIssuerRequest) String() string {
 func (*PutIssuerRequest) ProtoMessage() {}
 
 func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[31]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2569,7 @@ func (x *PutIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerRequest.ProtoReflect.Descriptor instead.
 func (*PutIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PutIssuerRequest) GetIssuer() *Issuer {
@@ -2401,7 +2588,7 @@ type PutIssuerResponse struct {
 
 func (x *PutIssuerResponse) Reset() {
 	*x = PutIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2600,7 @@ func (x *PutIssuerResponse) String() string {
 func (*PutIssuerResponse) ProtoMessage() {}
 
 func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[32]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2613,7 @@ func (x *PutIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutIssuerResponse.ProtoReflect.Descriptor instead.
 func (*PutIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PutIssuerResponse) GetIssuer() *Issuer {
@@ -2445,7 +2632,7 @@ type RemoveIssuerRequest struct {
 
 func (x *RemoveIssuerRequest) Reset() {
 	*x = RemoveIssuerRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2644,7 @@ func (x *RemoveIssuerRequest) String() string {
 func (*RemoveIssuerRequest) ProtoMessage() {}
 
 func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[33]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2657,7 @@ func (x *RemoveIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveIssuerRequest) GetName() string {
@@ -2488,7 +2675,7 @@ type RemoveIssuerResponse struct {
 
 func (x *RemoveIssuerResponse) Reset() {
 	*x = RemoveIssuerResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2687,7 @@ func (x *RemoveIssuerResponse) String() string {
 func (*RemoveIssuerResponse) ProtoMessage() {}
 
 func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[34]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2700,7 @@ func (x *RemoveIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveIssuerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type ListIssuersRequest struct {
@@ -2524,7 +2711,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2723,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[35]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2736,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListIssuersResponse struct {
@@ -2561,7 +2748,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2760,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[36]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2773,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*Issuer {
@@ -2619,7 +2806,7 @@ type PutHostRequest struct {
 
 func (x *PutHostRequest) Reset() {
 	*x = PutHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2818,7 @@ func (x *PutHostRequest) String() string {
 func (*PutHostRequest) ProtoMessage() {}
 
 func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[37]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2831,7 @@ func (x *PutHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostRequest.ProtoReflect.Descriptor instead.
 func (*PutHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PutHostRequest) GetName() string {
@@ -2713,7 +2900,7 @@ type PutHostResponse struct {
 
 func (x *PutHostResponse) Reset() {
 	*x = PutHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2912,7 @@ func (x *PutHostResponse) String() string {
 func (*PutHostResponse) ProtoMessage() {}
 
 func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[38]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2925,7 @@ func (x *PutHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostResponse.ProtoReflect.Descriptor instead.
 func (*PutHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PutHostResponse) GetHost() *Host {
@@ -2766,7 +2953,7 @@ type PutRackRequest struct {
 
 func (x *PutRackRequest) Reset() {
 	*x = PutRackRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2965,7 @@ func (x *PutRackRequest) String() string {
 func (*PutRackRequest) ProtoMessage() {}
 
 func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[39]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2978,7 @@ func (x *PutRackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackRequest.ProtoReflect.Descriptor instead.
 func (*PutRackRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PutRackRequest) GetName() string {
@@ -2817,7 +3004,7 @@ type PutRackResponse struct {
 
 func (x *PutRackResponse) Reset() {
 	*x = PutRackResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3016,7 @@ func (x *PutRackResponse) String() string {
 func (*PutRackResponse) ProtoMessage() {}
 
 func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[40]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3029,7 @@ func (x *PutRackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRackResponse.ProtoReflect.Descriptor instead.
 func (*PutRackResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PutRackResponse) GetRack() *Rack {
@@ -2863,7 +3050,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3062,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[41]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3075,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -2913,7 +3100,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3112,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[42]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3125,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ListTrafficRequest struct {
@@ -2953,7 +3140,7 @@ type ListTrafficRequest struct {
 
 func (x *ListTrafficRequest) Reset() {
 	*x = ListTrafficRequest{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3152,7 @@ func (x *ListTrafficRequest) String() string {
 func (*ListTrafficRequest) ProtoMessage() {}
 
 func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[43]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3165,7 @@ func (x *ListTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficRequest.ProtoReflect.Descriptor instead.
 func (*ListTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListTrafficRequest) GetAfter() uint64 {
@@ -3010,7 +3197,7 @@ type ListTrafficResponse struct {
 
 func (x *ListTrafficResponse) Reset() {
 	*x = ListTrafficResponse{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3209,7 @@ func (x *ListTrafficResponse) String() string {
 func (*ListTrafficResponse) ProtoMessage() {}
 
 func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[44]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3222,7 @@ func (x *ListTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrafficResponse.ProtoReflect.Descriptor instead.
 func (*ListTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListTrafficResponse) GetCoflows() []*ObservedCoflow {
@@ -3086,7 +3273,7 @@ type ObservedCoflow struct {
 
 func (x *ObservedCoflow) Reset() {
 	*x = ObservedCoflow{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3285,7 @@ func (x *ObservedCoflow) String() string {
 func (*ObservedCoflow) ProtoMessage() {}
 
 func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[45]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3298,7 @@ func (x *ObservedCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedCoflow.ProtoReflect.Descriptor instead.
 func (*ObservedCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ObservedCoflow) GetId() uint64 {
@@ -3196,7 +3383,7 @@ type ObservedPort struct {
 
 func (x *ObservedPort) Reset() {
 	*x = ObservedPort{}
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3395,7 @@ func (x *ObservedPort) String() string {
 func (*ObservedPort) ProtoMessage() {}
 
 func (x *ObservedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_admin_proto_msgTypes[46]
+	mi := &file_shufflefair_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3408,7 @@ func (x *ObservedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedPort.ProtoReflect.Descriptor instead.
 func (*ObservedPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ObservedPort) GetHost() uint32 {
@@ -3424,7 +3611,16 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"~\n" +
 	"\x16UpdateSettingsResponse\x124\n" +
 	"\bsettings\x18\x01 \x01(\v2\x18.shufflefair.v1.SettingsR\bsettings\x12.\n" +
-	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"\x8c\x02\n" +
+	"\x06limits\x18\x02 \x01(\v2\x16.shufflefair.v1.LimitsR\x06limits\"W\n" +
+	"\x12ApplyPolicyRequest\x12\x12\n" +
+	"\x04toml\x18\x01 \x01(\tR\x04toml\x12\x14\n" +
+	"\x05prune\x18\x02 \x01(\bR\x05prune\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"/\n" +
+	"\x13ApplyPolicyResponse\x12\x18\n" +
+	"\achanges\x18\x01 \x03(\tR\achanges\"\x15\n" +
+	"\x13ExportPolicyRequest\"*\n" +
+	"\x14ExportPolicyResponse\x12\x12\n" +
+	"\x04toml\x18\x01 \x01(\tR\x04toml\"\x8c\x02\n" +
 	"\x10PutTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12\"\n" +
@@ -3546,12 +3742,13 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x12UPLINK_STATE_CLEAR\x10\x01\x12\x18\n" +
 	"\x14UPLINK_STATE_UNKNOWN\x10\x02\x12\x15\n" +
 	"\x11UPLINK_STATE_FULL\x10\x03\x12\x1a\n" +
-	"\x16UPLINK_STATE_CONGESTED\x10\x042\xe4\n" +
-	"\n" +
+	"\x16UPLINK_STATE_CONGESTED\x10\x042\x97\f\n" +
 	"\fAdminService\x12P\n" +
 	"\tGetStatus\x12 .shufflefair.v1.GetStatusRequest\x1a!.shufflefair.v1.GetStatusResponse\x12P\n" +
 	"\tGetMember\x12 .shufflefair.v1.GetMemberRequest\x1a!.shufflefair.v1.GetMemberResponse\x12_\n" +
-	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12\\\n" +
+	"\x0eUpdateSettings\x12%.shufflefair.v1.UpdateSettingsRequest\x1a&.shufflefair.v1.UpdateSettingsResponse\x12V\n" +
+	"\vApplyPolicy\x12\".shufflefair.v1.ApplyPolicyRequest\x1a#.shufflefair.v1.ApplyPolicyResponse\x12Y\n" +
+	"\fExportPolicy\x12#.shufflefair.v1.ExportPolicyRequest\x1a$.shufflefair.v1.ExportPolicyResponse\x12\\\n" +
 	"\rFinishUpgrade\x12$.shufflefair.v1.FinishUpgradeRequest\x1a%.shufflefair.v1.FinishUpgradeResponse\x12P\n" +
 	"\tPutTenant\x12 .shufflefair.v1.PutTenantRequest\x1a!.shufflefair.v1.PutTenantResponse\x12Y\n" +
 	"\fRemoveTenant\x12#.shufflefair.v1.RemoveTenantRequest\x1a$.shufflefair.v1.RemoveTenantResponse\x12J\n" +
@@ -3580,7 +3777,7 @@ func file_shufflefair_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_shufflefair_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(UplinkState)(0),               // 0: shufflefair.v1.UplinkState
 	(*Settings)(nil),               // 1: shufflefair.v1.Settings
@@ -3601,46 +3798,50 @@ var file_shufflefair_v1_admin_proto_goTypes = []any{
 	(*GetMemberResponse)(nil),      // 16: shufflefair.v1.GetMemberResponse
 	(*UpdateSettingsRequest)(nil),  // 17: shufflefair.v1.UpdateSettingsRequest
 	(*UpdateSettingsResponse)(nil), // 18: shufflefair.v1.UpdateSettingsResponse
-	(*PutTenantRequest)(nil),       // 19: shufflefair.v1.PutTenantRequest
-	(*PutTenantResponse)(nil),      // 20: shufflefair.v1.PutTenantResponse
-	(*RemoveTenantRequest)(nil),    // 21: shufflefair.v1.RemoveTenantRequest
-	(*RemoveTenantResponse)(nil),   // 22: shufflefair.v1.RemoveTenantResponse
-	(*PutJobsRequest)(nil),         // 23: shufflefair.v1.PutJobsRequest
-	(*JobRuns)(nil),                // 24: shufflefair.v1.JobRuns
-	(*PutJobsResponse)(nil),        // 25: shufflefair.v1.PutJobsResponse
-	(*CreateTokenRequest)(nil),     // 26: shufflefair.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 27: shufflefair.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),     // 28: shufflefair.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 29: shufflefair.v1.RevokeTokenResponse
-	(*Issuer)(nil),                 // 30: shufflefair.v1.Issuer
-	(*Rule)(nil),                   // 31: shufflefair.v1.Rule
-	(*PutIssuerRequest)(nil),       // 32: shufflefair.v1.PutIssuerRequest
-	(*PutIssuerResponse)(nil),      // 33: shufflefair.v1.PutIssuerResponse
-	(*RemoveIssuerRequest)(nil),    // 34: shufflefair.v1.RemoveIssuerRequest
-	(*RemoveIssuerResponse)(nil),   // 35: shufflefair.v1.RemoveIssuerResponse
-	(*ListIssuersRequest)(nil),     // 36: shufflefair.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),    // 37: shufflefair.v1.ListIssuersResponse
-	(*PutHostRequest)(nil),         // 38: shufflefair.v1.PutHostRequest
-	(*PutHostResponse)(nil),        // 39: shufflefair.v1.PutHostResponse
-	(*PutRackRequest)(nil),         // 40: shufflefair.v1.PutRackRequest
-	(*PutRackResponse)(nil),        // 41: shufflefair.v1.PutRackResponse
-	(*RemoveHostRequest)(nil),      // 42: shufflefair.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),     // 43: shufflefair.v1.RemoveHostResponse
-	(*ListTrafficRequest)(nil),     // 44: shufflefair.v1.ListTrafficRequest
-	(*ListTrafficResponse)(nil),    // 45: shufflefair.v1.ListTrafficResponse
-	(*ObservedCoflow)(nil),         // 46: shufflefair.v1.ObservedCoflow
-	(*ObservedPort)(nil),           // 47: shufflefair.v1.ObservedPort
-	nil,                            // 48: shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
+	(*ApplyPolicyRequest)(nil),     // 19: shufflefair.v1.ApplyPolicyRequest
+	(*ApplyPolicyResponse)(nil),    // 20: shufflefair.v1.ApplyPolicyResponse
+	(*ExportPolicyRequest)(nil),    // 21: shufflefair.v1.ExportPolicyRequest
+	(*ExportPolicyResponse)(nil),   // 22: shufflefair.v1.ExportPolicyResponse
+	(*PutTenantRequest)(nil),       // 23: shufflefair.v1.PutTenantRequest
+	(*PutTenantResponse)(nil),      // 24: shufflefair.v1.PutTenantResponse
+	(*RemoveTenantRequest)(nil),    // 25: shufflefair.v1.RemoveTenantRequest
+	(*RemoveTenantResponse)(nil),   // 26: shufflefair.v1.RemoveTenantResponse
+	(*PutJobsRequest)(nil),         // 27: shufflefair.v1.PutJobsRequest
+	(*JobRuns)(nil),                // 28: shufflefair.v1.JobRuns
+	(*PutJobsResponse)(nil),        // 29: shufflefair.v1.PutJobsResponse
+	(*CreateTokenRequest)(nil),     // 30: shufflefair.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 31: shufflefair.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),     // 32: shufflefair.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 33: shufflefair.v1.RevokeTokenResponse
+	(*Issuer)(nil),                 // 34: shufflefair.v1.Issuer
+	(*Rule)(nil),                   // 35: shufflefair.v1.Rule
+	(*PutIssuerRequest)(nil),       // 36: shufflefair.v1.PutIssuerRequest
+	(*PutIssuerResponse)(nil),      // 37: shufflefair.v1.PutIssuerResponse
+	(*RemoveIssuerRequest)(nil),    // 38: shufflefair.v1.RemoveIssuerRequest
+	(*RemoveIssuerResponse)(nil),   // 39: shufflefair.v1.RemoveIssuerResponse
+	(*ListIssuersRequest)(nil),     // 40: shufflefair.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),    // 41: shufflefair.v1.ListIssuersResponse
+	(*PutHostRequest)(nil),         // 42: shufflefair.v1.PutHostRequest
+	(*PutHostResponse)(nil),        // 43: shufflefair.v1.PutHostResponse
+	(*PutRackRequest)(nil),         // 44: shufflefair.v1.PutRackRequest
+	(*PutRackResponse)(nil),        // 45: shufflefair.v1.PutRackResponse
+	(*RemoveHostRequest)(nil),      // 46: shufflefair.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),     // 47: shufflefair.v1.RemoveHostResponse
+	(*ListTrafficRequest)(nil),     // 48: shufflefair.v1.ListTrafficRequest
+	(*ListTrafficResponse)(nil),    // 49: shufflefair.v1.ListTrafficResponse
+	(*ObservedCoflow)(nil),         // 50: shufflefair.v1.ObservedCoflow
+	(*ObservedPort)(nil),           // 51: shufflefair.v1.ObservedPort
+	nil,                            // 52: shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	(*durationpb.Duration)(nil),    // 53: google.protobuf.Duration
 }
 var file_shufflefair_v1_admin_proto_depIdxs = []int32{
-	49, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
-	49, // 1: shufflefair.v1.Settings.share_lag:type_name -> google.protobuf.Duration
-	49, // 2: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
-	49, // 3: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
-	49, // 4: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
-	49, // 5: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
-	49, // 6: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
+	53, // 0: shufflefair.v1.Settings.lease:type_name -> google.protobuf.Duration
+	53, // 1: shufflefair.v1.Settings.share_lag:type_name -> google.protobuf.Duration
+	53, // 2: shufflefair.v1.Limits.queue_for:type_name -> google.protobuf.Duration
+	53, // 3: shufflefair.v1.Limits.idle_for:type_name -> google.protobuf.Duration
+	53, // 4: shufflefair.v1.Limits.retain_for:type_name -> google.protobuf.Duration
+	53, // 5: shufflefair.v1.Limits.expire_hosts:type_name -> google.protobuf.Duration
+	53, // 6: shufflefair.v1.Limits.remove_hosts:type_name -> google.protobuf.Duration
 	4,  // 7: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	2,  // 8: shufflefair.v1.Tenant.min:type_name -> shufflefair.v1.PortRate
 	2,  // 9: shufflefair.v1.Tenant.cap:type_name -> shufflefair.v1.PortRate
@@ -3654,11 +3855,11 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	5,  // 17: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
 	6,  // 18: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
 	14, // 19: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	48, // 20: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	52, // 20: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
 	7,  // 21: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
-	49, // 22: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	49, // 23: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
-	49, // 24: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
+	53, // 22: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	53, // 23: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
+	53, // 24: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
 	9,  // 25: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
 	1,  // 26: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
 	3,  // 27: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
@@ -3667,53 +3868,57 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	2,  // 30: shufflefair.v1.PutTenantRequest.min:type_name -> shufflefair.v1.PortRate
 	2,  // 31: shufflefair.v1.PutTenantRequest.cap:type_name -> shufflefair.v1.PortRate
 	5,  // 32: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	24, // 33: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
-	49, // 34: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	31, // 35: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	30, // 36: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	30, // 37: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	30, // 38: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	28, // 33: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	53, // 34: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	35, // 35: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	34, // 36: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	34, // 37: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	34, // 38: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
 	6,  // 39: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
 	6,  // 40: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
 	7,  // 41: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	49, // 42: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	46, // 43: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	47, // 44: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	47, // 45: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	53, // 42: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	50, // 43: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	51, // 44: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	51, // 45: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
 	10, // 46: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
 	15, // 47: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
 	17, // 48: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	12, // 49: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	19, // 50: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	21, // 51: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	23, // 52: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
-	26, // 53: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	28, // 54: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	32, // 55: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	34, // 56: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	36, // 57: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	38, // 58: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	42, // 59: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	40, // 60: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	44, // 61: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	11, // 62: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	16, // 63: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	18, // 64: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	13, // 65: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	20, // 66: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	22, // 67: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	25, // 68: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
-	27, // 69: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	29, // 70: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	33, // 71: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	35, // 72: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	37, // 73: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	39, // 74: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	43, // 75: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	41, // 76: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	45, // 77: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	62, // [62:78] is the sub-list for method output_type
-	46, // [46:62] is the sub-list for method input_type
+	19, // 49: shufflefair.v1.AdminService.ApplyPolicy:input_type -> shufflefair.v1.ApplyPolicyRequest
+	21, // 50: shufflefair.v1.AdminService.ExportPolicy:input_type -> shufflefair.v1.ExportPolicyRequest
+	12, // 51: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	23, // 52: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	25, // 53: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	27, // 54: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	30, // 55: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	32, // 56: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	36, // 57: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	38, // 58: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	40, // 59: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	42, // 60: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	46, // 61: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	44, // 62: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	48, // 63: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	11, // 64: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	16, // 65: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	18, // 66: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	20, // 67: shufflefair.v1.AdminService.ApplyPolicy:output_type -> shufflefair.v1.ApplyPolicyResponse
+	22, // 68: shufflefair.v1.AdminService.ExportPolicy:output_type -> shufflefair.v1.ExportPolicyResponse
+	13, // 69: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	24, // 70: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	26, // 71: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	29, // 72: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	31, // 73: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	33, // 74: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	37, // 75: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	39, // 76: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	41, // 77: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	43, // 78: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	47, // 79: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	45, // 80: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	49, // 81: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	64, // [64:82] is the sub-list for method output_type
+	46, // [46:64] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3726,15 +3931,15 @@ func file_shufflefair_v1_admin_proto_init() {
 	}
 	file_shufflefair_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_shufflefair_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
-	file_shufflefair_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_shufflefair_v1_admin_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_admin_proto_rawDesc), len(file_shufflefair_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2392,8 +2392,9 @@ type Configure struct {
 	Calls         []*AdminCall           `protobuf:"bytes,19,rep,name=calls" json:"calls,omitempty"`
 	Uplinks       *Uplinks               `protobuf:"bytes,30,opt,name=uplinks" json:"uplinks,omitempty"`
 	// A command may begin a branch, and a snapshot has the forks of all.
-	Branch        uint64  `protobuf:"fixed64,31,opt,name=branch" json:"branch,omitempty"`
-	Forks         []*Fork `protobuf:"bytes,32,rep,name=forks" json:"forks,omitempty"`
+	Branch        uint64      `protobuf:"fixed64,31,opt,name=branch" json:"branch,omitempty"`
+	Forks         []*Fork     `protobuf:"bytes,32,rep,name=forks" json:"forks,omitempty"`
+	Owners        *OwnerRules `protobuf:"bytes,75,opt,name=owners" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2582,6 +2583,117 @@ func (x *Configure) GetForks() []*Fork {
 	return nil
 }
 
+func (x *Configure) GetOwners() *OwnerRules {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type OwnerRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*OwnerRule           `protobuf:"bytes,1,rep,name=all" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerRules) Reset() {
+	*x = OwnerRules{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerRules) ProtoMessage() {}
+
+func (x *OwnerRules) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerRules.ProtoReflect.Descriptor instead.
+func (*OwnerRules) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *OwnerRules) GetAll() []*OwnerRule {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type OwnerRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerRule) Reset() {
+	*x = OwnerRule{}
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerRule) ProtoMessage() {}
+
+func (x *OwnerRule) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerRule.ProtoReflect.Descriptor instead.
+func (*OwnerRule) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *OwnerRule) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *OwnerRule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OwnerRule) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Branch        uint64                 `protobuf:"fixed64,1,opt,name=branch" json:"branch,omitempty"`
@@ -2593,7 +2705,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2717,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[30]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2730,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fork) GetBranch() uint64 {
@@ -2651,7 +2763,7 @@ type Uplinks struct {
 
 func (x *Uplinks) Reset() {
 	*x = Uplinks{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2775,7 @@ func (x *Uplinks) String() string {
 func (*Uplinks) ProtoMessage() {}
 
 func (x *Uplinks) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[31]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2788,7 @@ func (x *Uplinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplinks.ProtoReflect.Descriptor instead.
 func (*Uplinks) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Uplinks) GetAll() []*Uplink {
@@ -2697,7 +2809,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2821,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[32]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2834,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Uplink) GetRack() string {
@@ -2750,7 +2862,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2874,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[33]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2887,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2806,7 +2918,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2930,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[34]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2943,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Settings) GetPolicy() uint32 {
@@ -2893,7 +3005,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3017,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[35]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3030,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Limits) GetActive() int64 {
@@ -3003,7 +3115,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3127,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[36]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3140,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Tenant) GetId() uint32 {
@@ -3123,7 +3235,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3247,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[37]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3260,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Host) GetId() uint32 {
@@ -3251,7 +3363,7 @@ type Invitations struct {
 
 func (x *Invitations) Reset() {
 	*x = Invitations{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3375,7 @@ func (x *Invitations) String() string {
 func (*Invitations) ProtoMessage() {}
 
 func (x *Invitations) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[38]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3388,7 @@ func (x *Invitations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
 func (*Invitations) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Invitations) GetAll() []*Invitation {
@@ -3298,7 +3410,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3422,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[39]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3435,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Invitation) GetToken() []byte {
@@ -3356,7 +3468,7 @@ type Expiries struct {
 
 func (x *Expiries) Reset() {
 	*x = Expiries{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3480,7 @@ func (x *Expiries) String() string {
 func (*Expiries) ProtoMessage() {}
 
 func (x *Expiries) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[40]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3493,7 @@ func (x *Expiries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiries.ProtoReflect.Descriptor instead.
 func (*Expiries) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Expiries) GetAll() []*Expiry {
@@ -3402,7 +3514,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3526,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[41]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3539,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Expiry) GetToken() []byte {
@@ -3453,7 +3565,7 @@ type Issuers struct {
 
 func (x *Issuers) Reset() {
 	*x = Issuers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3577,7 @@ func (x *Issuers) String() string {
 func (*Issuers) ProtoMessage() {}
 
 func (x *Issuers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[42]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3590,7 @@ func (x *Issuers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuers.ProtoReflect.Descriptor instead.
 func (*Issuers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Issuers) GetAll() []*Issuer {
@@ -3502,7 +3614,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3626,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[43]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3639,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Issuer) GetName() string {
@@ -3584,7 +3696,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3708,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[44]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3721,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Rule) GetClaim() string {
@@ -3649,7 +3761,7 @@ type AddedMembers struct {
 
 func (x *AddedMembers) Reset() {
 	*x = AddedMembers{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3773,7 @@ func (x *AddedMembers) String() string {
 func (*AddedMembers) ProtoMessage() {}
 
 func (x *AddedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[45]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3786,7 @@ func (x *AddedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMembers.ProtoReflect.Descriptor instead.
 func (*AddedMembers) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AddedMembers) GetAll() []*AddedMember {
@@ -3694,7 +3806,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3818,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[46]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3831,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AddedMember) GetName() string {
@@ -3771,7 +3883,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3895,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[47]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3908,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Registry) GetSetup() *Configure {
@@ -3950,7 +4062,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4074,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[48]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4087,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Archive) GetTenant() uint32 {
@@ -4004,7 +4116,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4128,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[49]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4141,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Departure) GetHost() uint32 {
@@ -4087,7 +4199,7 @@ type Coflow struct {
 
 func (x *Coflow) Reset() {
 	*x = Coflow{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4211,7 @@ func (x *Coflow) String() string {
 func (*Coflow) ProtoMessage() {}
 
 func (x *Coflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[50]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4224,7 @@ func (x *Coflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coflow.ProtoReflect.Descriptor instead.
 func (*Coflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Coflow) GetId() uint64 {
@@ -4303,7 +4415,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4427,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[51]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4440,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Unfinished) GetHosts() []uint32 {
@@ -4413,7 +4525,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4537,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[52]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4550,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Caller) GetId() uint64 {
@@ -4480,7 +4592,7 @@ type SoleCaller struct {
 
 func (x *SoleCaller) Reset() {
 	*x = SoleCaller{}
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4604,7 @@ func (x *SoleCaller) String() string {
 func (*SoleCaller) ProtoMessage() {}
 
 func (x *SoleCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[53]
+	mi := &file_shufflefair_store_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4617,7 @@ func (x *SoleCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoleCaller.ProtoReflect.Descriptor instead.
 func (*SoleCaller) Descriptor() ([]byte, []int) {
-	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_shufflefair_store_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SoleCaller) GetHost() uint32 {
@@ -4713,7 +4825,7 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\fspare_queued\x18\x01 \x01(\bR\vspareQueued\x12\x1f\n" +
 	"\vspare_ended\x18\x02 \x01(\bR\n" +
 	"spareEnded\x12#\n" +
-	"\rmax_forgotten\x18\x03 \x01(\x03R\fmaxForgotten\"\xc3\a\n" +
+	"\rmax_forgotten\x18\x03 \x01(\x03R\fmaxForgotten\"\xfd\a\n" +
 	"\tConfigure\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -4739,7 +4851,15 @@ const file_shufflefair_store_v1_registry_proto_rawDesc = "" +
 	"\x05calls\x18\x13 \x03(\v2\x1f.shufflefair.store.v1.AdminCallR\x05calls\x127\n" +
 	"\auplinks\x18\x1e \x01(\v2\x1d.shufflefair.store.v1.UplinksR\auplinks\x12\x16\n" +
 	"\x06branch\x18\x1f \x01(\x06R\x06branch\x120\n" +
-	"\x05forks\x18  \x03(\v2\x1a.shufflefair.store.v1.ForkR\x05forksJ\x04\b\x14\x10\x17\"`\n" +
+	"\x05forks\x18  \x03(\v2\x1a.shufflefair.store.v1.ForkR\x05forks\x128\n" +
+	"\x06owners\x18K \x01(\v2 .shufflefair.store.v1.OwnerRulesR\x06ownersJ\x04\b\x14\x10\x17\"?\n" +
+	"\n" +
+	"OwnerRules\x121\n" +
+	"\x03all\x18\x01 \x03(\v2\x1f.shufflefair.store.v1.OwnerRuleR\x03all\"I\n" +
+	"\tOwnerRule\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"`\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12\x1d\n" +
 	"\n" +
@@ -4931,7 +5051,7 @@ func file_shufflefair_store_v1_registry_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_registry_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_shufflefair_store_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Command)(nil),      // 0: shufflefair.store.v1.Command
 	(*Register)(nil),     // 1: shufflefair.store.v1.Register
@@ -4963,30 +5083,32 @@ var file_shufflefair_store_v1_registry_proto_goTypes = []any{
 	(*Date)(nil),         // 27: shufflefair.store.v1.Date
 	(*Expire)(nil),       // 28: shufflefair.store.v1.Expire
 	(*Configure)(nil),    // 29: shufflefair.store.v1.Configure
-	(*Fork)(nil),         // 30: shufflefair.store.v1.Fork
-	(*Uplinks)(nil),      // 31: shufflefair.store.v1.Uplinks
-	(*Uplink)(nil),       // 32: shufflefair.store.v1.Uplink
-	(*AdminCall)(nil),    // 33: shufflefair.store.v1.AdminCall
-	(*Settings)(nil),     // 34: shufflefair.store.v1.Settings
-	(*Limits)(nil),       // 35: shufflefair.store.v1.Limits
-	(*Tenant)(nil),       // 36: shufflefair.store.v1.Tenant
-	(*Host)(nil),         // 37: shufflefair.store.v1.Host
-	(*Invitations)(nil),  // 38: shufflefair.store.v1.Invitations
-	(*Invitation)(nil),   // 39: shufflefair.store.v1.Invitation
-	(*Expiries)(nil),     // 40: shufflefair.store.v1.Expiries
-	(*Expiry)(nil),       // 41: shufflefair.store.v1.Expiry
-	(*Issuers)(nil),      // 42: shufflefair.store.v1.Issuers
-	(*Issuer)(nil),       // 43: shufflefair.store.v1.Issuer
-	(*Rule)(nil),         // 44: shufflefair.store.v1.Rule
-	(*AddedMembers)(nil), // 45: shufflefair.store.v1.AddedMembers
-	(*AddedMember)(nil),  // 46: shufflefair.store.v1.AddedMember
-	(*Registry)(nil),     // 47: shufflefair.store.v1.Registry
-	(*Archive)(nil),      // 48: shufflefair.store.v1.Archive
-	(*Departure)(nil),    // 49: shufflefair.store.v1.Departure
-	(*Coflow)(nil),       // 50: shufflefair.store.v1.Coflow
-	(*Unfinished)(nil),   // 51: shufflefair.store.v1.Unfinished
-	(*Caller)(nil),       // 52: shufflefair.store.v1.Caller
-	(*SoleCaller)(nil),   // 53: shufflefair.store.v1.SoleCaller
+	(*OwnerRules)(nil),   // 30: shufflefair.store.v1.OwnerRules
+	(*OwnerRule)(nil),    // 31: shufflefair.store.v1.OwnerRule
+	(*Fork)(nil),         // 32: shufflefair.store.v1.Fork
+	(*Uplinks)(nil),      // 33: shufflefair.store.v1.Uplinks
+	(*Uplink)(nil),       // 34: shufflefair.store.v1.Uplink
+	(*AdminCall)(nil),    // 35: shufflefair.store.v1.AdminCall
+	(*Settings)(nil),     // 36: shufflefair.store.v1.Settings
+	(*Limits)(nil),       // 37: shufflefair.store.v1.Limits
+	(*Tenant)(nil),       // 38: shufflefair.store.v1.Tenant
+	(*Host)(nil),         // 39: shufflefair.store.v1.Host
+	(*Invitations)(nil),  // 40: shufflefair.store.v1.Invitations
+	(*Invitation)(nil),   // 41: shufflefair.store.v1.Invitation
+	(*Expiries)(nil),     // 42: shufflefair.store.v1.Expiries
+	(*Expiry)(nil),       // 43: shufflefair.store.v1.Expiry
+	(*Issuers)(nil),      // 44: shufflefair.store.v1.Issuers
+	(*Issuer)(nil),       // 45: shufflefair.store.v1.Issuer
+	(*Rule)(nil),         // 46: shufflefair.store.v1.Rule
+	(*AddedMembers)(nil), // 47: shufflefair.store.v1.AddedMembers
+	(*AddedMember)(nil),  // 48: shufflefair.store.v1.AddedMember
+	(*Registry)(nil),     // 49: shufflefair.store.v1.Registry
+	(*Archive)(nil),      // 50: shufflefair.store.v1.Archive
+	(*Departure)(nil),    // 51: shufflefair.store.v1.Departure
+	(*Coflow)(nil),       // 52: shufflefair.store.v1.Coflow
+	(*Unfinished)(nil),   // 53: shufflefair.store.v1.Unfinished
+	(*Caller)(nil),       // 54: shufflefair.store.v1.Caller
+	(*SoleCaller)(nil),   // 55: shufflefair.store.v1.SoleCaller
 }
 var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	1,  // 0: shufflefair.store.v1.Command.register:type_name -> shufflefair.store.v1.Register
@@ -5019,48 +5141,50 @@ var file_shufflefair_store_v1_registry_proto_depIdxs = []int32{
 	23, // 27: shufflefair.store.v1.Progress.retries:type_name -> shufflefair.store.v1.Retry
 	22, // 28: shufflefair.store.v1.Progress.tallies:type_name -> shufflefair.store.v1.Tally
 	26, // 29: shufflefair.store.v1.Starts.all:type_name -> shufflefair.store.v1.Start
-	34, // 30: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
-	35, // 31: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
-	38, // 32: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
-	45, // 33: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
-	36, // 34: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
-	37, // 35: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
-	40, // 36: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
-	42, // 37: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
-	40, // 38: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
-	33, // 39: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
-	31, // 40: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
-	30, // 41: shufflefair.store.v1.Configure.forks:type_name -> shufflefair.store.v1.Fork
-	32, // 42: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
-	39, // 43: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
-	41, // 44: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
-	43, // 45: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
-	44, // 46: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
-	46, // 47: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
-	29, // 48: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
-	13, // 49: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
-	50, // 50: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
-	50, // 51: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
-	26, // 52: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
-	12, // 53: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
-	49, // 54: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
-	8,  // 55: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
-	5,  // 56: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
-	48, // 57: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
-	3,  // 58: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
-	24, // 59: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
-	50, // 60: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
-	51, // 61: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
-	15, // 62: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
-	21, // 63: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
-	9,  // 64: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
-	53, // 65: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
-	52, // 66: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	36, // 30: shufflefair.store.v1.Configure.settings:type_name -> shufflefair.store.v1.Settings
+	37, // 31: shufflefair.store.v1.Configure.limits:type_name -> shufflefair.store.v1.Limits
+	40, // 32: shufflefair.store.v1.Configure.invited:type_name -> shufflefair.store.v1.Invitations
+	47, // 33: shufflefair.store.v1.Configure.added:type_name -> shufflefair.store.v1.AddedMembers
+	38, // 34: shufflefair.store.v1.Configure.tenants:type_name -> shufflefair.store.v1.Tenant
+	39, // 35: shufflefair.store.v1.Configure.hosts:type_name -> shufflefair.store.v1.Host
+	42, // 36: shufflefair.store.v1.Configure.expiries:type_name -> shufflefair.store.v1.Expiries
+	44, // 37: shufflefair.store.v1.Configure.issuers:type_name -> shufflefair.store.v1.Issuers
+	42, // 38: shufflefair.store.v1.Configure.revoked:type_name -> shufflefair.store.v1.Expiries
+	35, // 39: shufflefair.store.v1.Configure.calls:type_name -> shufflefair.store.v1.AdminCall
+	33, // 40: shufflefair.store.v1.Configure.uplinks:type_name -> shufflefair.store.v1.Uplinks
+	32, // 41: shufflefair.store.v1.Configure.forks:type_name -> shufflefair.store.v1.Fork
+	30, // 42: shufflefair.store.v1.Configure.owners:type_name -> shufflefair.store.v1.OwnerRules
+	31, // 43: shufflefair.store.v1.OwnerRules.all:type_name -> shufflefair.store.v1.OwnerRule
+	34, // 44: shufflefair.store.v1.Uplinks.all:type_name -> shufflefair.store.v1.Uplink
+	41, // 45: shufflefair.store.v1.Invitations.all:type_name -> shufflefair.store.v1.Invitation
+	43, // 46: shufflefair.store.v1.Expiries.all:type_name -> shufflefair.store.v1.Expiry
+	45, // 47: shufflefair.store.v1.Issuers.all:type_name -> shufflefair.store.v1.Issuer
+	46, // 48: shufflefair.store.v1.Issuer.rules:type_name -> shufflefair.store.v1.Rule
+	48, // 49: shufflefair.store.v1.AddedMembers.all:type_name -> shufflefair.store.v1.AddedMember
+	29, // 50: shufflefair.store.v1.Registry.setup:type_name -> shufflefair.store.v1.Configure
+	13, // 51: shufflefair.store.v1.Registry.fences:type_name -> shufflefair.store.v1.Fence
+	52, // 52: shufflefair.store.v1.Registry.live:type_name -> shufflefair.store.v1.Coflow
+	52, // 53: shufflefair.store.v1.Registry.ended:type_name -> shufflefair.store.v1.Coflow
+	26, // 54: shufflefair.store.v1.Registry.starts:type_name -> shufflefair.store.v1.Start
+	12, // 55: shufflefair.store.v1.Registry.quotas:type_name -> shufflefair.store.v1.Quota
+	51, // 56: shufflefair.store.v1.Registry.departures:type_name -> shufflefair.store.v1.Departure
+	8,  // 57: shufflefair.store.v1.Registry.jobs:type_name -> shufflefair.store.v1.PastRuns
+	5,  // 58: shufflefair.store.v1.Registry.usage:type_name -> shufflefair.store.v1.Usage
+	50, // 59: shufflefair.store.v1.Registry.archives:type_name -> shufflefair.store.v1.Archive
+	3,  // 60: shufflefair.store.v1.Registry.used_batches:type_name -> shufflefair.store.v1.UsedBatch
+	24, // 61: shufflefair.store.v1.Registry.absent:type_name -> shufflefair.store.v1.Absent
+	52, // 62: shufflefair.store.v1.Registry.unsettled:type_name -> shufflefair.store.v1.Coflow
+	53, // 63: shufflefair.store.v1.Coflow.unfinished:type_name -> shufflefair.store.v1.Unfinished
+	15, // 64: shufflefair.store.v1.Unfinished.seal:type_name -> shufflefair.store.v1.Seal
+	21, // 65: shufflefair.store.v1.Unfinished.progress:type_name -> shufflefair.store.v1.Progress
+	9,  // 66: shufflefair.store.v1.Unfinished.asked:type_name -> shufflefair.store.v1.Reading
+	55, // 67: shufflefair.store.v1.Unfinished.sole_callers:type_name -> shufflefair.store.v1.SoleCaller
+	54, // 68: shufflefair.store.v1.Unfinished.callers:type_name -> shufflefair.store.v1.Caller
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_registry_proto_init() }
@@ -5093,7 +5217,7 @@ func file_shufflefair_store_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_registry_proto_rawDesc), len(file_shufflefair_store_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
