@@ -45,7 +45,7 @@ A small upload cost 9.5 messages: Open, Resume, Fin and Done each way, and some 
 
 | change | messages saved | why it is safe |
 | --- | --- | --- |
-| A promised claim's flows wait for no Resume. | 2 | One that lasts gets it at the next review. If its link breaks first, it is replaced, so that no new agent counts it again. |
+| A promised claim's flows have no Resume. | 2 | If its link breaks, a flow is replaced, so that no new agent counts it again. |
 | A flow that has told where it will end sends no Fin, hurries no ACK, and has the kernel wake nobody for either. | 1 | Its receiver confirms it once the program has read that far. A slow reader's gets its Fin at the next review. |
 | A server that mostly reads has no flow until it writes, the claim ends, or 20 ms have passed. | 1 | The kernel wakes the agent at its first byte. A server that mostly writes would pay two hops for that, so it has its flow at once. |
 

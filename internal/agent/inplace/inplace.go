@@ -386,6 +386,7 @@ func (s *Service) watch(conn *clamp.Conn) *connection {
 		clock.Wake(s.adopted)
 	}
 	s.byNumber[c.Number] = c
+	s.kept.makeRoom(len(s.byNumber))
 	if st.Has(clamp.Reserved) {
 		c.takeOverReserved()
 	}

@@ -11,8 +11,8 @@ import (
 // socket lives, and runs free meanwhile. The next claim then finds the two kernels paired, and needs no packets to introduce them.
 // A kept slot is in no sweep and has no part of the floor. The agent's lock guards them all.
 
-// maxKeptSlots leaves half of the kernel's table to claims. Beyond it the oldest is freed.
-const maxKeptSlots = 16384
+// roomForKeptSlots is the part of the kernel's table that may be taken while any slot is kept.
+const roomForKeptSlots = 24576
 
 // mayKeepSlot wants a good end of each claim. After any other, the other host may still hold the connection, and would wait for
 // credit for as long as this kernel answered its signals.
@@ -39,7 +39,11 @@ func (k *keptSlots) keep(conn *clamp.Conn) {
 		older.Free()
 	}
 	k.byTuple[conn.Tuple], k.byNumber[conn.Number] = k.byAge.PushBack(conn), conn
-	if k.byAge.Len() > maxKeptSlots {
+}
+
+// makeRoom frees the oldest, so that none costs a claim its slot.
+func (k *keptSlots) makeRoom(otherSlots int) {
+	for !k.isEmpty() && k.byAge.Len()+otherSlots > roomForKeptSlots {
 		k.remove(k.byAge.Front().Value.(*clamp.Conn).Tuple).Free()
 	}
 }

@@ -7,9 +7,10 @@ import (
 )
 
 // Most flows in place end within a few milliseconds, and each of their messages wakes an agent. So a brief lane leaves out the
-// two that such a flow does not need. Its sender does not wait for Resume, and tells no Fin once it has told where the flow will end.
+// two that such a flow does not need. It has no Resume, and no Fin once its sender has told where it will end.
 //
-// Both are only put off until the next review. So a flow that lasts, or whose reader is slow, has the whole conversation.
+// The Fin is only put off until the next review, for a slow reader. Without Resume the sender cannot tell whether its receiver
+// has restarted, so a brief lane fails once it has been opened again, and its shell opens another.
 
 // someReceiver stands for an agent that has had a brief lane, and has not named itself.
 const someReceiver = math.MaxUint64
@@ -25,7 +26,7 @@ func (out *Outbound) HasToldEnd() bool {
 // ExpectBrief says that an offered flow's sender has called BeBrief. It must come before Attach.
 func (r *Receiver) ExpectBrief(key coflow.FlowKey) {
 	if in := r.flows.byKey[key]; in != nil && !in.reopened {
-		in.owesResume = true
+		in.isBrief = true
 	}
 }
 
@@ -39,7 +40,8 @@ func (out *Outbound) mayPutOffFin(size coflow.Bytes) bool {
 func (out *Outbound) unlinkBrief() {
 	if l := out.lane; l != nil && l.isBrief {
 		l.isBrief = false
-		if l.receiver == 0 && out.phase == resumed {
+		out.hadReader = true // So its next Open gets a Resume.
+		if l.receiver == 0 {
 			l.receiver = someReceiver
 		}
 	}

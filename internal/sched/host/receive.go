@@ -41,10 +41,10 @@ type Inbound struct {
 	naps   naps
 	Header string // from the sender's shell
 
-	phase      receivePhase
-	finished   bool // every byte has arrived, so the flow waits only for Confirm
-	givenUp    bool // by its reader
-	owesResume bool // See brieflane.go.
+	phase    receivePhase
+	finished bool // every byte has arrived, so the flow waits only for Confirm
+	givenUp  bool // by its reader
+	isBrief  bool // See brieflane.go.
 
 	// These are offsets. Invariant, once there is a reader: acked <= held <= offset.
 	acked    coflow.Bytes // held, as the sender last heard it
@@ -126,7 +126,7 @@ func (r *Receiver) AttachAs(now coflow.Time, t coflow.Ticket, key coflow.FlowKey
 	in.readTo = from
 	r.acks.noteRetry(now, &in.flow, wire.Begun, false)
 	r.sched.join(&in.flow)
-	if in.linked() && !in.owesResume {
+	if in.linked() && !in.isBrief {
 		r.answerOpen(now, in, sameOffset)
 	}
 	return in, nil
@@ -399,6 +399,7 @@ func (r *Receiver) hearOpen(now coflow.Time, peer coflow.Host, m *wire.Message) 
 	if in == nil {
 		in = r.add(c, m.Key)
 	}
+	in.isBrief = false
 	in.reopened = in.opened() || m.Key.Attempt > 0 || in.offset > 0 || m.Flags&wire.HadReader != 0
 	if !in.opened() {
 		r.opened(now, c)
@@ -441,7 +442,7 @@ func (r *Receiver) answerOpen(now coflow.Time, in *Inbound, sameOffset bool) {
 		in.want = in.offset
 		in.fin = false
 	}
-	in.stalled, in.owesResume = false, false
+	in.stalled = false
 	m := r.sched.receiverState(in, wire.Resume)
 	m.Offset = in.offset
 	m.Incarnation = r.config.Incarnation
@@ -489,9 +490,6 @@ func (r *Receiver) review(now coflow.Time) {
 }
 
 func (r *Receiver) reviewInbound(now coflow.Time, in *Inbound) {
-	if in.owesResume && in.linked() && in.hasReader() {
-		r.answerOpen(now, in, true)
-	}
 	if in.phase != senderUnknown && !in.finished && now-max(in.lostAt, in.inquiredAt) >= inquiryPeriod && r.net.meter.SpendSpare(now, wire.PeerHeader) {
 		in.inquiredAt = now
 		r.net.tell(now, in.Peer, wire.Message{Key: in.Key, Kind: wire.Inquire})
