@@ -31,3 +31,18 @@ A first call, one after 50 s of rest, and each pool or tunnel still pay for the 
 
 It also demands that the stand-in for Spark's client passes on every public method. No check can see a change of meaning behind the same names.
 The test's newer Spark is 4.3 under another number, once whole and once without a class.
+
+## Broadcasts
+
+In a trial of several teams, 42% of an interactive team's bytes passed no gate, and its queries with a broadcast were its slowest.
+
+| option | result |
+| --- | --- |
+| Claim each of Spark's own connections for the tenant's standing coflow. | Not built. Listed ports do the same, and had the plugin's p95 in that trial: 2.06 s against 2.04. That coflow has no rank of its own query. |
+| Schedule every broadcast. | Not built. Each stage's code is one, so even a stage that reads no shuffle would wait for admission and a claim. |
+| **A piece of 256 KB or more joins its stage's coflow.** | Chosen. It costs a question to the driver for each piece, since Spark does not pass the size on. |
+
+The first copy comes from the driver, whose block manager has read its port before any plugin starts. The plugin moves it into the listed range, unless the user has chosen a port or the range is narrow.
+A piece never waits for an agent, since a driver may be outside the cluster.
+
+**Not measured:** whether queries gain. That trial needs more cores than we had. The rows that a driver collects for a broadcast still pass no gate.

@@ -54,7 +54,6 @@ func (s *Standalone) Submit(ctx context.Context, name string, executorsEach int,
 		"spark.cores.max":                      strconv.Itoa(executors),
 		"spark.sql.warehouse.dir":              s.dir(s.Workers),
 		"spark.ui.port":                        "0",
-		"spark.driver.blockManager.port":       "0",
 		"spark.shuffle.service.enabled":        "false",
 		"spark.shuffle.reduceLocality.enabled": "false",
 	}).with(conf)

@@ -162,7 +162,7 @@ func (c Comparison) runTurn(ctx context.Context, s *Standalone, queries *querySe
 		if t.Scheduled && (c.Only == "" || c.Only == tenant) {
 			conf = conf.with(s.Plugin(tenant))
 		} else if t.Scheduled { // In a stock turn the executors take random ports, which no agent schedules.
-			conf = conf.with(Conf{"spark.blockManager.port": fmt.Sprint(tunnelPorts[0].First)})
+			conf = conf.with(Conf{"spark.blockManager.port": fmt.Sprint(tunnelPorts[0].First), "spark.driver.blockManager.port": "0"})
 		}
 		return func() (err error) {
 			*app, err = s.Submit(ctx, tenant, executors, conf)

@@ -43,12 +43,24 @@ func TestASharedServer(t *testing.T) {
 				r.Errorf("want one connection each way for 20 stages: %v", stats.Counters)
 			}
 		})
+		r.step("broadcasts are scheduled", func(r rig) {
+			const size = 8_000_000
+			before, delivered := must(app.Stats(r.ctx))(r).Counters, must(r.Tunnelled(r.ctx))(r)
+			r.run(app, Job{"broadcast", size / 1000, 0})
+			after := r.awaitCounter(app, "tunnelledBytes", before["tunnelledBytes"]+2*size).Counters
+			delivered = must(r.Tunnelled(r.ctx))(r) - delivered
+			if delivered < 2*size || delivered > 3*size || after["bypassedBytes"] > size/2 || r.lastCoflow().State != client.Complete {
+				r.Errorf("a broadcast of %d to two executors delivered %d, with %v", size, delivered, after)
+			}
+		})
 		r.step("what bypasses tunnels is counted", func(r rig) {
 			const size = 8_000_000
 			before := must(app.Stats(r.ctx))(r).Counters["bypassedBytes"]
-			r.run(app, Job{"broadcast", size / 1000, 0})
+			if copies := r.run(app, Job{"results", size / 1000, 0}); copies != "2" {
+				r.Errorf("a block has %s copies, want 2", copies)
+			}
 			if more := r.awaitCounter(app, "bypassedBytes", before+2*size).Counters["bypassedBytes"] - before; more > 3*size || before > size {
-				r.Errorf("%d bytes bypassed tunnels before a broadcast of %d to two executors, and %d with it", before, size, more)
+				r.Errorf("%d bytes bypassed tunnels before two results of %d, and %d with them", before, size, more)
 			}
 		})
 		r.step("a session names its tenant and user", func(r rig) {

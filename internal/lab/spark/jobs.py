@@ -11,7 +11,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from pyspark import TaskContext
+from pyspark import StorageLevel, TaskContext
 from pyspark.sql import SparkSession
 
 answers = os.fdopen(os.dup(1), "w")
@@ -131,6 +131,14 @@ def as_session(rows, partitions):
 def broadcast(rows, _):
     shared = context.broadcast(os.urandom(1000 * rows))
     return str(context.parallelize(range(2), 2).barrier().mapPartitions(lambda _: [len(shared.value)]).sum())
+
+
+def results(rows, _):
+    """Collects two large results from blocks that are stored twice, and returns how many copies the first has."""
+    stored = context.parallelize(range(2), 2).persist(StorageLevel.MEMORY_ONLY_2)
+    stored.map(lambda _: os.urandom(1000 * rows)).collect()
+    stored.count()  # The scheduler looks the blocks up at the start of a job.
+    return str(context._jsc.sc().getPreferredLocs(stored._jrdd.rdd(), 0).size())
 
 
 def jam_listeners(*_):

@@ -50,11 +50,11 @@ final class Connections {
   private final Map<String, Failure> tunnelled = new HashMap<>(); // hosts that have refused a claim
   private long crowdedUntil = Long.MIN_VALUE;
 
-  Connections(Executor executor, Internals internals, BlockStoreClient stock) {
+  Connections(Executor executor, Settings settings, Internals internals, BlockStoreClient stock) {
     this.executor = executor;
     this.internals = internals;
     this.stock = stock;
-    mayGoDirect = executor.settings.whenUnavailable == WhenUnavailable.DIRECT;
+    mayGoDirect = settings.whenUnavailable == WhenUnavailable.DIRECT;
     executor.clock.every(TICK_MS, this::tick);
   }
 

@@ -48,6 +48,11 @@ final class Driver implements DriverPlugin {
   /** Among the settings that executors start with, this says why the driver schedules nothing. */
   static final String UNFIT = "unfit";
 
+  private static final String PORT = "spark.blockManager.port";
+
+  /** In a narrower range, drivers could leave the executors on their host without a port. */
+  private static final int PORTS_TO_SPARE = 64;
+
   /** Beyond a narrow range, so that an executor that finds it full is told why it cannot start. */
   private static final int PORT_RETRIES = 1_000;
 
@@ -78,12 +83,16 @@ final class Driver implements DriverPlugin {
     } catch (Failure failure) {
       throw new CannotStart(failure.getMessage());
     }
-    chooseShufflePort(spark.conf(), hello.path("ports"));
+    boolean hasPort = conf.contains(PORT) || conf.contains("spark.driver.blockManager.port");
+    int ports = chooseShufflePort(spark.conf(), hello.path("ports"));
     try {
       internals = new Internals(spark.version());
     } catch (Unfit unfit) {
       LOG.warn("shufflefair: {}", unfit.warning(hello.path("encrypt_payload").asBoolean()));
       return Collections.singletonMap(UNFIT, unfit.getMessage());
+    }
+    if (!hasPort && ports >= PORTS_TO_SPARE) { // Executors fetch broadcasts from the driver.
+      internals.movePort(spark.env().blockManager(), spark.conf().getInt(PORT, 0));
     }
     if (conf.getBoolean("spark.shuffle.push.enabled", false)) {
       LOG.warn(
@@ -164,9 +173,10 @@ final class Driver implements DriverPlugin {
 
   /**
    * Left alone, executors serve blocks on random ports, which no agent would dial. Given a port,
-   * they try only the 16 after it, though all the executors on a host need one each.
+   * they try only the 16 after it, though all the executors on a host need one each. Returns
+   * how many the range has.
    */
-  private static void chooseShufflePort(SparkConf conf, JsonNode allowed) {
+  private static int chooseShufflePort(SparkConf conf, JsonNode allowed) {
     int first = 0;
     int more = -1;
     for (JsonNode range : allowed) {
@@ -177,9 +187,10 @@ final class Driver implements DriverPlugin {
       }
     }
     if (first >= 1024) {
-      conf.setIfMissing("spark.blockManager.port", Integer.toString(first));
+      conf.setIfMissing(PORT, Integer.toString(first));
     }
     conf.setIfMissing("spark.port.maxRetries", Integer.toString(Math.max(more, PORT_RETRIES)));
+    return more + 1;
   }
 
   @Override

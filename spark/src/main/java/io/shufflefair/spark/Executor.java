@@ -58,8 +58,15 @@ final class Executor implements ExecutorPlugin {
       }
     }
     internals.watchConnections(blocks, new Bypass(metrics.bypassedBytes));
-    connections = new Connections(this, internals, blocks.blockStoreClient());
-    internals.replaceClient(blocks, new ScheduledClient(this, internals, blocks, connections));
+    ScheduledClient shuffles = new ScheduledClient(this, settings, internals, blocks, blocks.blockStoreClient());
+    connections = shuffles.connections;
+    internals.replaceClient(blocks, shuffles);
+    try {
+      ScheduledClient pieces = new ScheduledClient(this, settings.goingDirect(), internals, blocks, blocks.blockTransferService());
+      internals.replaceService(blocks, new Broadcasts(blocks, pieces));
+    } catch (NoSuchMethodException e) {
+      warnOnce("broadcasts run unscheduled, because this Spark needs " + e.getMessage());
+    }
     clock.every(REPORT_MS, this::report);
   }
 

@@ -4,7 +4,9 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
+import org.apache.spark.network.BlockTransferService;
 import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.netty.NettyBlockTransferService;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 import org.apache.spark.network.util.TransportConf;
@@ -13,9 +15,11 @@ import org.apache.spark.storage.BlockManagerMessages.IsExecutorAlive;
 import org.apache.spark.storage.ShuffleBlockFetcherIterator;
 import scala.reflect.ClassTag$;
 
-/** The six private fields of Spark that the plugin touches. All are looked up at start-up. */
+/** The eight private fields of Spark that the plugin touches. All are looked up at start-up. */
 final class Internals {
   private final Field client;
+  private final Field service;
+  private final Field servicesPort;
   private final Field factory;
   private final Field conf;
   private final Field appId;
@@ -34,6 +38,8 @@ final class Internals {
         Linkage.checkOverrides(ScheduledClient.class);
       }
       client = field(BlockManager.class, "blockStoreClient");
+      service = field(BlockManager.class, "blockTransferService");
+      servicesPort = field(NettyBlockTransferService.class, "_port");
       factory = field(BlockStoreClient.class, "clientFactory");
       conf = field(BlockStoreClient.class, "transportConf");
       appId = field(BlockStoreClient.class, "appId");
@@ -47,6 +53,15 @@ final class Internals {
   /** Every shuffle reader made from now on fetches through the given client. */
   void replaceClient(BlockManager blocks, BlockStoreClient replacement) {
     write(client, blocks, replacement);
+  }
+
+  void replaceService(BlockManager blocks, BlockTransferService replacement) {
+    write(service, blocks, replacement);
+  }
+
+  /** Has a block manager that has yet to start listen from that port upwards. It has read its settings already. */
+  void movePort(BlockManager blocks, int port) {
+    write(servicesPort, blocks.blockTransferService(), port);
   }
 
   /** Has the counter see each connection that the block manager opens, once it is authenticated. */
@@ -94,7 +109,7 @@ final class Internals {
 
   /** Reports whether the driver has given up on the executor that would serve these blocks. */
   static boolean isDead(BlockManager blocks, String executorId) {
-    if (blocks.externalShuffleServiceEnabled()) {
+    if (blocks.externalShuffleServiceEnabled() || executorId.equals("driver")) {
       return false;
     }
     try {

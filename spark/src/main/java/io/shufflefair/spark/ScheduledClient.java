@@ -24,15 +24,19 @@ final class ScheduledClient extends BlockStoreClient {
   private final Internals internals;
   private final BlockManager blocks;
   private final BlockStoreClient stock;
-  private final Connections connections;
+  private final boolean isTransferService;
+  private final Settings settings;
+  final Connections connections;
 
   ScheduledClient(
-      Executor executor, Internals internals, BlockManager blocks, Connections connections) {
+      Executor executor, Settings settings, Internals internals, BlockManager blocks, BlockStoreClient stock) {
     this.executor = executor;
+    this.settings = settings;
     this.internals = internals;
     this.blocks = blocks;
-    this.connections = connections;
-    stock = blocks.blockStoreClient();
+    this.stock = stock;
+    isTransferService = stock == blocks.blockTransferService();
+    connections = new Connections(executor, settings, internals, stock);
   }
 
   @Override
@@ -50,7 +54,7 @@ final class ScheduledClient extends BlockStoreClient {
           if (route.stage != null) {
             route.stage.expectBlocks(ids.length);
           }
-          new Fetch(route, executor.settings, executor.metrics, ids, (BlockFetchingListener) outcome)
+          new Fetch(route, settings, executor.metrics, ids, (BlockFetchingListener) outcome)
               .start();
         };
     new RetryingBlockTransferor(internals.conf(stock), starter, blockIds, listener).start();
@@ -211,7 +215,7 @@ final class ScheduledClient extends BlockStoreClient {
   @Override
   public void close() throws IOException {
     // Without the shuffle service, the original is the transfer service, which Spark closes itself.
-    if (stock != blocks.blockTransferService()) {
+    if (!isTransferService) {
       stock.close();
     }
   }

@@ -57,6 +57,17 @@ final class Settings {
     return URGENCY + " is '" + urgency + "': use urgent, normal or background";
   }
 
+  private Settings(Settings usual) {
+    agent = usual.agent;
+    maxWaitMs = usual.maxWaitMs;
+    whenUnavailable = WhenUnavailable.DIRECT;
+  }
+
+  /** Returns these settings for fetches that never wait for an agent. */
+  Settings goingDirect() {
+    return new Settings(this);
+  }
+
   /** The token itself is no setting, since Spark hands every setting to every executor. */
   static Supplier<String> token(SparkConf conf) {
     if (conf.contains(TOKEN_FILE)) {
