@@ -222,6 +222,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-08 [G83: Connections in place behind an uplink's long queue](in-place/behind-a-long-queue.md)
 - 2027-01-08 [A reset hit the server's listener](in-place/a-reset-hit-the-listener.md)
 - 2027-01-10 [SYN cookies reset a burst's connections](in-place/syn-cookies-reset-a-burst.md)
+- 2027-01-10 [A deferred accept cost 129 ms](in-place/a-deferred-accept-waited-for-the-floor.md)
+- 2027-01-10 [An upgrade left listed ports unscheduled](in-place/an-upgrade-left-listed-ports-unscheduled.md)
 - 2027-01-08 [A close was not traced](in-place/a-close-was-not-traced.md)
 - 2027-01-09 [An interface that comes after the agent is never taken up (W1)](in-place/a-late-interface-was-never-taken-up.md)
 - 2027-01-09 [A host's other address runs free (W2)](in-place/a-hosts-other-address-ran-free.md)

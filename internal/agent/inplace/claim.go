@@ -94,6 +94,7 @@ type claim struct {
 	counted *host.Connection
 	// endedThere says that the other host has heard of the coflow's end. If that was a failure, it has reset its own socket.
 	endedThere bool
+	isDeferred bool // The other host has said that its server has yet to accept the connection.
 	withdrawn  bool // See withdraw.
 	isCrowded  bool // It was taken only because it was promised.
 	// awaitsReset says that its coflow was cut short. TCP sends what has been granted until the reset, so the claim counts on till then.

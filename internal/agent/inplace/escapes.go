@@ -121,7 +121,7 @@ func (s *Service) followInterfaces() {
 // watchMisses keeps the hosts' addresses up to date, and attends to the connections that the kernel has not intercepted.
 func (s *Service) watchMisses(ctx context.Context) {
 	<-s.running
-	if s.firstSinceBoot {
+	if s.kernel.IsFresh() {
 		s.interceptOlder()
 	}
 	for clock.Pause(ctx, missPeriod) {

@@ -72,11 +72,7 @@ func (c *connection) keepFloor(st clamp.State) {
 			return
 		}
 	}
-	if c.floor == nil {
-		c.floor = &floorState{sent: st.Sent, received: st.Received, movedAt: locked.Now()}
-		c.LeaveToFloor(locked.Now())
-		c.service.stats.AtFloor++
-	}
+	c.beginFloor(st, locked.Now())
 	c.noteFloorUse(st)
 	if f := c.floor; st.Sent != f.sent || st.Received != f.received {
 		f.sent, f.received, f.movedAt = st.Sent, st.Received, locked.Now()
@@ -91,6 +87,23 @@ func (c *connection) keepFloor(st clamp.State) {
 	if !c.floor.isLetGo {
 		c.driveFloor(st)
 	}
+}
+
+func (c *connection) beginFloor(st clamp.State, from coflow.Time) {
+	if c.floor == nil {
+		c.floor = &floorState{sent: st.Sent, received: st.Received, movedAt: from}
+		c.LeaveToFloor(from)
+		c.service.stats.AtFloor++
+	}
+}
+
+// beginFloorAtOnce waits for no sweep. The connection must have had no grant since the time that is given.
+func (c *connection) beginFloorAtOnce(from coflow.Time) {
+	c.beginFloor(c.State(), from)
+	if c.service.floorUse.Connections == 0 {
+		c.service.fundFloor()
+	}
+	c.inject(prompt)
 }
 
 // noteFloorUse stands in for the flows that the connection's lanes lack.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 )
 
@@ -71,5 +72,35 @@ func echoAll(server net.Listener) {
 				io.Copy(conn, conn)
 			}()
 		}
+	}
+}
+
+// With TCP_DEFER_ACCEPT, the server's host has no socket to take up until the request has come.
+func TestAServerThatDefersItsAcceptGetsTheRequestBeforeItsAgentIsOverdue(t *testing.T) {
+	b := newTestbed(t, intercepting(2))
+	b.onListener(1, func(fd int) error {
+		return syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, 30)
+	})
+	fetch := func() (p pair, took time.Duration) {
+		began := time.Now()
+		p.client = must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String())).(*net.TCPConn)
+		must(p.client.Write(make([]byte, 100)))
+		p.server = must(b.servers[1].Accept()).(*net.TCPConn)
+		b.Cleanup(p.close)
+		must(io.ReadFull(p.server, make([]byte, 100)))
+		b.transfer(p.server, p.client, 10*coflow.KB)
+		return p, time.Since(began)
+	}
+	const overdue = 100 * time.Millisecond // No fetch could be quicker if it waited for that.
+	var last pair
+	b.eventually("a fetch does not wait", func() bool {
+		p, took := fetch()
+		t.Logf("a fetch took %v", took)
+		last = p
+		return took < overdue
+	})
+	b.expectScheduled(last)
+	if n := b.escapes(0); n != 0 {
+		t.Errorf("%d connections have escaped", n)
 	}
 }

@@ -186,7 +186,6 @@ func (s *Service) load() {
 		s.removePrograms(pins)
 		return
 	}
-	first := !hasPins(n)
 	var watching sync.WaitGroup
 	watching.Go(func() { _ = deaths.Watch() }) // Without it, an end that comes before its claim is doubted.
 	kernel, err := clamp.Open(pins, n.InPlace.Interfaces, n.InPlace.Pods)
@@ -204,8 +203,7 @@ func (s *Service) load() {
 	s.identity = kernel.Identity()
 	s.reportEscapes(uint64(kernel.Dropped()), errOtherLayout)
 	s.unclaimedState = newUnclaimedState(n.InPlace, log)
-	s.firstSinceBoot = first
-	if first && len(n.InPlace.UnclaimedPorts) > 0 {
+	if kernel.IsFresh() && len(n.InPlace.UnclaimedPorts) > 0 {
 		s.newer = map[clamp.Tuple]bool{}
 	}
 	kernel.NameHost(n.Name, n.Self.Number, func(port uint16) bool {
@@ -371,10 +369,10 @@ func (s *Service) adopt(t clamp.Tuple) (*connection, error) {
 
 func (s *Service) watch(conn *clamp.Conn) *connection {
 	c := &connection{Conn: conn, service: s}
-	if s.newer != nil {
+	st := c.State()
+	if s.newer != nil && (st.Has(clamp.Intercepted) || st.Has(clamp.Reserved)) { // A peer's flow can bring up an older one.
 		s.newer[c.Tuple] = true
 	}
-	st := c.State()
 	if st.Has(clamp.Intercepted) {
 		c.takeOverIntercepted()
 	}

@@ -94,7 +94,7 @@ func (l *locator) recognize() {
 // Prepare implements agent.InPlace. It tells a kernel that knows no host of those on the agent's disk. Otherwise the
 // connections that open while the agent catches up would run free.
 func (s *Service) Prepare(ctx context.Context) {
-	if s.inBackground || s.kernel == nil || !s.firstSinceBoot {
+	if s.inBackground || s.kernel == nil || !s.kernel.IsFresh() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)

@@ -298,6 +298,9 @@ func TestTheMapsOfAnotherReleaseAreReplaced(t *testing.T) {
 		t.Errorf("%d escapes are counted, and the log is:\n%s", b.escapes(0), b.log(0))
 	}
 	b.await(coflow.MB, up, down)
+	b.eventually("the agent takes the connection up", func() bool { return b.metric(0, "in_place_connections") == "1" })
+	b.await(coflow.MB, up, down)
+	b.expectLoadsUnder(promised)
 	b.finish(up, down)
 	b.expectScheduled(b.connect(0, 1))
 }

@@ -15,6 +15,7 @@ import (
 var errOlder = errors.New("they were opened before the agent's programs were loaded, and are scheduled from now on")
 
 // interceptOlder takes up the connections to listed ports that this host had opened before it had the programs, as at boot.
+// So it does with those that another release's programs have held.
 func (s *Service) interceptOlder() {
 	dialled, err := dialledConnections()
 	if err != nil {
@@ -46,7 +47,7 @@ func (s *Service) interceptOlder() {
 	}
 	s.agent.WithLock(func() {
 		s.newer = nil
-		s.reportEscapes(taken, errOlder)
+		s.reportEscapes(taken-min(taken, uint64(s.kernel.Dropped())), errOlder) // Those have been counted.
 	})
 }
 

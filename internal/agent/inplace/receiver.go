@@ -88,6 +88,9 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		}
 	}
 	cl.conn.Admit()
+	if cl.isDeferred {
+		cl.conn.leaveFloor()
+	}
 	cl.answer(nil) // The note comes first, since the program may write as soon as it has its answer.
 	if cl.conn.interception == awaitingPeer {
 		cl.conn.interception = intercepted

@@ -41,8 +41,6 @@ type unclaimedState struct {
 	owners  owners
 	hosts   map[netip.Addr]coflow.Host
 	locator *locator
-	// firstSinceBoot says that no earlier agent has left the hosts' addresses in the kernel.
-	firstSinceBoot bool
 	// newer has the connections that the kernel has told of, until interceptOlder has run.
 	newer map[clamp.Tuple]bool
 	// openingsPaidAt is a token bucket for each tenant's new connections.
@@ -169,7 +167,7 @@ func (c *connection) followTenant() {
 
 func (cl *claim) isOverdue() bool {
 	s := cl.conn.service
-	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && (s.locked.Now() >= cl.beganAt+overdueAfter || s.wasBare(cl.Peer))
+	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && (s.locked.Now() >= cl.beganAt+overdueAfter || s.wasBare(cl.Peer) || cl.isDeferred)
 }
 
 // failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.
@@ -177,6 +175,10 @@ func (cl *claim) isOverdue() bool {
 func (cl *claim) failedUnclaimed(err error) {
 	c := cl.conn
 	refused := refusalIn(err)
+	if errors.Is(refused, ErrNotAccepted) && !cl.isDeferred { // Its server may wait for the first bytes, which only the floor can send.
+		cl.isDeferred = true
+		c.beginFloorAtOnce(cl.beganAt)
+	}
 	missing := errors.Is(refused, ErrBroken) && !cl.isAnswered() && c.service.locked.Now() >= cl.beganAt+answerTimeout
 	if missing || errors.Is(refused, ErrUnavailable) || errors.Is(refused, ErrPort) {
 		cl.abort(refused)

@@ -30,9 +30,13 @@ type floorFund struct {
 	demand coflow.Bytes // It rises at once, and falls within a few rounds.
 }
 
-// Floor is what the kernel may pay. No tenant's cap is lower, since the kernel knows no tenants.
+// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the lowest cap and the uplink bound it all.
 func (k *Kernel) Floor() lane.Floor {
 	flow, port := gate.FloorLimits(k.terms.Capacity(), k.terms.Rules().Slice)
+	if uplink := k.egress.paths.Uplink.Rate(); uplink > 0 {
+		_, half := gate.FloorLimits(uplink, 0)
+		port = min(port, half)
+	}
 	port = min(port, k.egress.gate.LowestCap().Over(lane.FloorWindow), k.ingress.gate.LowestCap().Over(lane.FloorWindow))
 	floor := lane.Floor{Flow: flow, Port: port}
 	for side, p := range k.lanePorts() {

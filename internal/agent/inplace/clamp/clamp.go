@@ -35,6 +35,7 @@ type Kernel struct {
 	path
 	pods     podSet
 	nat      natTable
+	isFresh  bool
 	dropped  int // See Dropped.
 	loaded   *ebpf.Collection
 	mappings [][]byte
@@ -59,7 +60,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 		return nil, errors.New("the agent needs Linux")
 	}
 	k := &Kernel{misled: make(chan struct{}, 1), pins: pins}
-	err := errors.Join(k.findDevices(interfaces), k.pods.open(pods))
+	err := errors.Join(k.findDevices(interfaces), k.pods.open(pods), checkClock())
 	if err == nil {
 		err = k.load()
 	}
@@ -80,18 +81,6 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 	k.pods.findCutOff(k.pins)
 	_, _ = k.FollowPods() // The next call meets the same failure, and reports it.
 	return k, nil
-}
-
-func explain(err error) error {
-	switch {
-	case errors.Is(err, unix.EPERM):
-		return fmt.Errorf("the agent needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN: %w", err)
-	case errors.Is(err, unix.EACCES):
-		return fmt.Errorf("check that the agent has CAP_PERFMON, and owns the directory of its pins: %w", err)
-	case errors.Is(err, ebpf.ErrNotSupported):
-		return fmt.Errorf("the agent needs Linux 6.1 or later, built with BTF and CONFIG_BPF_EVENTS: %w", err)
-	}
-	return err
 }
 
 func (k *Kernel) load() error {

@@ -12,8 +12,6 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/btf"
-	"github.com/cilium/ebpf/features"
-	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/internal/sys/packethook"
 )
@@ -27,6 +25,9 @@ func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
 	if err != nil { // Whatever is pinned stays, for an agent that can use it.
 		return err
 	}
+	if !isOnBPFFileSystem(k.pins) {
+		return lack(k.pins + " is not on a BPF file system: run `mount -t bpf bpf /sys/fs/bpf`, or set in_place.pins")
+	}
 	layout := filepath.Join(k.pins, layoutName(spec))
 	options := ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: k.pins}}
 	_, err = os.Stat(layout)
@@ -34,7 +35,7 @@ func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
 		k.loaded, err = ebpf.NewCollectionWithOptions(spec, options)
 	}
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ebpf.ErrMapIncompatible) {
-		k.dropped = countKeys(filepath.Join(k.pins, "slot_numbers"))
+		k.isFresh, k.dropped = true, countKeys(filepath.Join(k.pins, "slot_numbers"))
 		_, err = Remove(k.pins)
 		if err == nil {
 			err = os.Mkdir(layout, 0o700)
@@ -49,30 +50,11 @@ func (k *Kernel) loadAfresh(spec *ebpf.CollectionSpec) error {
 	return err
 }
 
+// IsFresh reports whether Open has made new maps, which know of no connection and no host.
+func (k *Kernel) IsFresh() bool { return k.isFresh }
+
 // Dropped returns how many connections Open has let go, because another build's maps held them.
 func (k *Kernel) Dropped() int { return k.dropped }
-
-// checkKernel looks for what the programs need, since the verifier would not name the cause.
-func checkKernel() error {
-	err := features.HaveProgramType(ebpf.SchedCLS)
-	if err != nil {
-		return err
-	}
-	if errors.Is(features.HaveMapType(ebpf.UserRingbuf), ebpf.ErrNotSupported) { // Vendors' kernels have old numbers and new BPF.
-		return lacking("the BPF of Linux 6.1")
-	}
-	_, err = os.Stat("/sys/kernel/btf/vmlinux")
-	if errors.Is(err, os.ErrNotExist) {
-		return lacking("BTF, which CONFIG_DEBUG_INFO_BTF puts into /sys/kernel/btf/vmlinux")
-	}
-	return nil
-}
-
-func lacking(feature string) error {
-	var system unix.Utsname
-	_ = unix.Uname(&system) // It fails only for a bad pointer.
-	return fmt.Errorf("this kernel, %s, lacks %s: %w", unix.ByteSliceToString(system.Release[:]), feature, ebpf.ErrNotSupported)
-}
 
 func layoutName(spec *ebpf.CollectionSpec) string {
 	digest := sha256.New()

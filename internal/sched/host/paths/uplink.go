@@ -72,6 +72,9 @@ func (u *Uplink) Hear(l *wire.Lease) {
 // Crossings is what the leader must know.
 func (u *Uplink) Crossings() []wire.Crossing { return u.counting[Certain].tenants }
 
+// Rate is 0 unless the operator has declared it.
+func (u *Uplink) Rate() coflow.Rate { return u.rate }
+
 // BeginReview comes before a Count of each flow.
 func (u *Uplink) BeginReview(now coflow.Time) {
 	u.counted = u.counting
