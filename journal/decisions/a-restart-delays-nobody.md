@@ -40,6 +40,14 @@ Waiting for the living hosts only made counts fresher. It still does after a lon
 | 400, with the cores full | kill | 969; 1,210 | 488; 577 |
 | 400, likewise | planned | 753; 869 | 251; 476 |
 
+On a quiet machine of 32 cores, at `d776c07e`, one run each. That build did not print the longest wait.
+
+| synthetic agents | stop | until every agent had a new lease, ms | registration p99, ms | expired leases |
+| --- | --- | --- | --- | --- |
+| 2,000 | planned | 155 | 9.0 | |
+| 10,000 | kill | 206 | 281, or 85 outside the election | 0 |
+| 20,000 | kill | 702 | 5,458, from a backlog of the burst before it | 0 |
+
 Each change by itself: the first takes the election from 150 or 250 ms to 26 ms, from the first "no leader" to "leading" in the members' logs. A planned stop gains only from the second, which took 0.4 to 0.5 s off at 400 agents.
 
 With 1,000 agents on those cores the longest call still took 0.55 s. The new leader was ready after 21 ms, and then used under one core while little reached it for 250 ms. So the load's one process was the limit, as it made every agent's full report and repeated every wait at once.

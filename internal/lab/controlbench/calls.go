@@ -42,6 +42,14 @@ func (t *callTimes) merge(other *callTimes) {
 	t.Later = append(t.Later, other.Later...)
 }
 
+// longestLater returns the longest of the calls that ended after the window, which is when coordinators are killed or stopped.
+func (t *callTimes) longestLater() (longest time.Duration) {
+	for _, call := range t.Later {
+		longest = max(longest, call.Took)
+	}
+	return longest
+}
+
 // summarize takes the times of the kills. A call is excused if it was in progress at one, or was due within election of it.
 func (t *callTimes) summarize(kills []time.Duration) (all, unexcused report.Summary) {
 	every, others := t.InWindow, t.InWindow

@@ -74,6 +74,7 @@ type Result struct {
 	ExpiredWhileLate int64   `json:"leases_expired_while_late"` // those whose synthetic agent was itself half a second late
 	LeaseMarginMS    float64 `json:"lease_margin_ms"`           // the least that a lease had left when the next came
 	FailoverMS       float64 `json:"failover_ms,omitempty"`     // from the kill until every agent had a new leader's lease
+	LongestWaitMS    float64 `json:"longest_wait_ms,omitempty"` // of any call, while coordinators were killed or stopped
 	Withheld         int64   `json:"counts_withheld"`           // look-ups whose answers had no count, and so escape the check of service_rollback
 	Unfinished       int64   `json:"unfinished"`
 	FirstFailure     string  `json:"first_failure,omitempty"`
@@ -148,6 +149,9 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 			all.Merge(&workers[i].RegisterBySecond[second])
 		}
 		r.RegisterP99BySecond = append(r.RegisterP99BySecond, all.Summary().P99)
+	}
+	if o.Failover || o.RollingRestart {
+		r.LongestWaitMS = report.MS(max(sum.Register.longestLater(), sum.Complete.longestLater()))
 	}
 	if o.Failover {
 		r.FailoverMS = report.MS(sum.LastNewTerm - w.Kills[0])
@@ -236,6 +240,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	if r.FailoverMS != 0 {
 		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))
+	}
+	if r.LongestWaitMS != 0 {
+		fmt.Fprintf(t, "longest wait\ta call took %s in the faults\n", report.Duration(r.LongestWaitMS))
 	}
 	if r.Withheld > 0 {
 		fmt.Fprintf(t, "withheld\t%d answers had no count\n", r.Withheld)
