@@ -65,6 +65,7 @@ A peer must tell a host that has left from one whose agent is dead.
 | Signals go unanswered. | A path that removes the option looks the same, and a new connection has no key. |
 | A knock at the probe port | Chosen. The programs drop the reset with which a closed port answers, so only a host with neither refuses. |
 
+Both the agent's address and a connection's must refuse, since the first may be on an interface without the programs.
 A firewall that rejects the probe port makes a dead agent's host look removed. Its connections whose signals pass stay at the floor even then.
 
 ## Checks

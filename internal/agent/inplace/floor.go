@@ -81,7 +81,7 @@ func (c *connection) keepFloor(st clamp.State) {
 		}
 	}
 	if cl != nil {
-		c.letGo(!c.InBand() && c.service.isBare(cl.Peer))
+		c.letGo(!c.InBand() && cl.isPeerBare())
 		c.tellMode(locked.ModeOf(cl.Peer))
 	}
 	if !c.floor.isLetGo {

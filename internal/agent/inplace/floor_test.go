@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -152,6 +154,28 @@ func TestNoPeerHoldsAnythingBackFromAHostWhoseProgramsAreRemoved(t *testing.T) {
 			b.expectScheduled(b.connect(0, 1))
 		})
 	}
+}
+
+// The agents' own addresses are on an interface that lacks the programs, where a dead agent's port refuses.
+func TestADeadAgentOnAnotherNetworkDoesNotPassForARemovedOne(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(2))
+	for host, address := range []string{"192.0.2.1/24", "192.0.2.2/24"} {
+		b.run(host, "ip", "link", "add", "data0", "up", "type", "vxlan", "id", "1", "dstport", "8472", "remote", b.network.Addr(1-host).String())
+		b.run(host, "ip", "address", "add", address, "dev", "data0")
+		b.reconfigure(host, func(p *config.InPlace) { p.Interfaces = []string{"data0"} })
+	}
+	b.check(b.AwaitLeases(b.ctx))
+	b.inject(fault.KillAgent, 1)
+	p := b.dial(0, 1, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.2"), serverPort), b.servers[1])
+	s := flood(p.server, p.client)
+	b.await(coflow.MB, s)
+	if part := rateOf(s); part > floorOfPort {
+		t.Errorf("it got %.2f of the port", part)
+	}
+	b.forgetKernel(1)
+	b.awaitRate(2*floorOfFlow, 1e6, s)
+	b.finish(s)
 }
 
 // Only TCP's probes pass then, every 200 ms.

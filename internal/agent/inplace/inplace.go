@@ -54,7 +54,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -108,7 +107,7 @@ type Service struct {
 	floorUse        lane.FloorUse
 	busyAtFloor     int // So many of the connections at the floor have moved lately.
 	knocks          map[coflow.Host]knock
-	knocking        chan wire.HostEntry
+	knocking        chan door
 	lastNote        uint32 // This is the highest key that a claim's note has had.
 	wheel           timingWheel
 	changed         []uint32 // scratch for Collect
@@ -169,7 +168,7 @@ func newService(n *config.Node[config.Host], log *slog.Logger) *Service {
 		billing:      billing{due: map[coflow.Source]coflow.Bytes{}},
 		welcomes:     welcomes{map[route]welcome{}, map[coflow.Host]coflow.Time{}},
 		knocks:       map[coflow.Host]knock{},
-		knocking:     make(chan wire.HostEntry, mostKnocks),
+		knocking:     make(chan door, mostKnocks),
 		running:      make(chan struct{}),
 		adopted:      make(chan struct{}, 1),
 		loaded:       make(chan struct{}),

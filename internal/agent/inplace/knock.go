@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"strconv"
 	"syscall"
 	"time"
@@ -32,8 +33,16 @@ type knock struct {
 	dueAt, bareUntil coflow.Time
 }
 
-// isBare goes by the last knock, and asks for another if that is due.
-func (s *Service) isBare(peer coflow.Host) bool {
+// A door is where to knock. The agent's own address may be on an interface that lacks the programs, so the address of a
+// connection's far end must refuse too.
+type door struct {
+	wire.HostEntry
+	farEnd netip.Addr
+}
+
+// isPeerBare goes by the last knock, and asks for another if that is due.
+func (cl *claim) isPeerBare() bool {
+	s, peer := cl.conn.service, cl.Peer
 	if s.locked.Linked(peer) {
 		delete(s.knocks, peer)
 		return false
@@ -41,7 +50,7 @@ func (s *Service) isBare(peer coflow.Host) bool {
 	k, now := s.knocks[peer], s.locked.Now()
 	if now >= k.dueAt {
 		select {
-		case s.knocking <- s.locked.Entry(peer):
+		case s.knocking <- door{s.locked.Entry(peer), cl.name().tuple.Peer.Addr()}:
 			s.knocks[peer] = knock{now + knockPeriod, k.bareUntil}
 		default:
 		}
@@ -49,7 +58,7 @@ func (s *Service) isBare(peer coflow.Host) bool {
 	return s.wasBare(peer)
 }
 
-// wasBare is isBare for a host that need not be absent, and asks for no knock.
+// wasBare is isPeerBare for a host that need not be absent, and asks for no knock.
 func (s *Service) wasBare(peer coflow.Host) bool {
 	return len(s.knocks) > 0 && s.locked.Now() < s.knocks[peer].bareUntil && !s.locked.Linked(peer)
 }
@@ -61,8 +70,8 @@ func (s *Service) knockAtHosts(ctx context.Context) {
 		select {
 		case peer := <-s.knocking:
 			knocks.Go(func() error {
-				refused := refusesProbes(ctx, peer, s.node.InPlace.Probe())
-				s.agent.WithLock(func() { s.noteKnock(peer, refused) })
+				refused := peer.refuses(ctx, s.node.InPlace.Probe())
+				s.agent.WithLock(func() { s.noteKnock(peer.HostEntry, refused) })
 				return nil
 			})
 		case <-ctx.Done():
@@ -72,11 +81,12 @@ func (s *Service) knockAtHosts(ctx context.Context) {
 	}
 }
 
-func refusesProbes(ctx context.Context, peer wire.HostEntry, port uint16) bool {
-	host, _, err := net.SplitHostPort(peer.Address)
-	if err != nil { // It has left the directory.
-		return false
-	}
+func (d door) refuses(ctx context.Context, port uint16) bool {
+	host, _, err := net.SplitHostPort(d.Address) // It fails for a host that has left the directory.
+	return err == nil && refuses(ctx, host, port) && (host == d.farEnd.String() || refuses(ctx, d.farEnd.String(), port))
+}
+
+func refuses(ctx context.Context, host string, port uint16) bool {
 	dialer := net.Dialer{Timeout: knockPeriod}
 	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(int(port))))
 	if err == nil {

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/features"
 	"golang.org/x/sys/unix"
 )
@@ -44,8 +44,6 @@ func checkKernel() error {
 		return lack("the agent needs Linux 6.1 or later, and this is " + release())
 	case errors.Is(noBTF, os.ErrNotExist):
 		return lack("the agent needs a kernel with CONFIG_DEBUG_INFO_BTF, and " + release() + " has no /sys/kernel/btf/vmlinux")
-	case isPrivileged() && errors.Is(features.HaveProgramHelper(ebpf.SchedCLS, asm.FnProbeReadKernel), ebpf.ErrNotSupported):
-		return lack("the agent needs to read the kernel's sockets, which lockdown=confidentiality forbids: boot with lockdown=integrity")
 	}
 	return nil
 }
@@ -57,6 +55,8 @@ func explain(err error) error {
 	switch {
 	case isKnown:
 		return err
+	case isVerdict && isPrivileged() && isLockedDown(verdict):
+		return fmt.Errorf("the agent needs to read the kernel's sockets, which lockdown=confidentiality forbids; boot with lockdown=integrity: %w", err)
 	case isVerdict && len(verdict.Log) > 0 && isPrivileged():
 		return fmt.Errorf("the verifier of Linux %s refuses a program, which is a bug to report: %w", release(), err)
 	case errors.Is(err, unix.EPERM) && isPrivileged() && isInUserNamespace():
@@ -71,6 +71,13 @@ func explain(err error) error {
 		return fmt.Errorf("the agent needs a kernel with CONFIG_BPF_SYSCALL and CONFIG_BPF_EVENTS, and this is %s: %w", release(), err)
 	}
 	return err
+}
+
+// isLockedDown goes by the helper that lockdown takes away, since the file that tells of it is seldom mounted in a container.
+func isLockedDown(verdict *ebpf.VerifierError) bool {
+	return slices.ContainsFunc(verdict.Log, func(line string) bool {
+		return strings.Contains(line, "unknown func bpf_probe_read") || strings.Contains(line, "cannot use helper bpf_probe_read")
+	})
 }
 
 func release() string {

@@ -6,10 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// refusalEnv has the words of the refusal that a child must meet. test/kernels sets it for a kernel under lockdown.
+// refusalEnv has the words of the refusal that a child must meet.
 const refusalEnv = "SHUFFLEFAIR_TEST_REFUSAL"
 
 func TestARefusalNamesItsCause(t *testing.T) {
@@ -36,5 +39,20 @@ func TestARefusalNamesItsCause(t *testing.T) {
 				t.Errorf("%v: %s", err, said)
 			}
 		})
+	}
+}
+
+func TestLockdownIsToldFromABug(t *testing.T) {
+	if !isPrivileged() {
+		testenv.Missing(t, "without root, the same verdict means a lack of CAP_PERFMON")
+	}
+	for line, words := range map[string]string{
+		"unknown func bpf_probe_read#4":                           "lockdown", // Linux 6.1
+		"program of this type cannot use helper bpf_probe_read#4": "lockdown", // Linux 6.12
+		"combined stack size of 4 calls is 528. Too large":        "a bug to report",
+	} {
+		if err := explain(&ebpf.VerifierError{Cause: unix.EINVAL, Log: []string{line}}); !strings.Contains(err.Error(), words) {
+			t.Errorf("got %v, want the words %q", err, words)
+		}
 	}
 }
