@@ -22,7 +22,7 @@ And each peer kept three times that rate free on its own port, used or not.
 - **That peer pays from funds,** for which its gate keeps room, and is charged afterwards. Funds are 1.5 times the last round's payments, and 1 ms of the port.
 - **A sender asks only when its own share is nearly due.** Credit then seldom lies unused.
 - **Caps and uplinks bound the whole floor,** since the kernel knows neither tenants nor racks. It is at most the lowest cap of a tenant with flows there, and half of a declared uplink.
-- **One payer.** A gate without a lease grants nothing to a lane until a window after its kernel's last payment (RY3).
+- **One payer.** A gate without a lease grants nothing to a lane until a window after its kernel's last payment (RY3). The simulated case of U31, which one seed in eight had shown, then passed 100.
 
 The roofline is the promise: 20% and 50%.
 

@@ -68,11 +68,10 @@ func TestABurstOfCoflowsOnAHostThatLacksProcessorTime(t *testing.T) {
 	play(t, c)
 }
 
-// About one seed in eight shows it, and any change to a core draws others.
+// About one seed in eight broke it while a gate and its kernel could both pay a lane.
 func TestASlowPortInPlaceKeepsToTheFloorWhenItsLinksBreak(t *testing.T) {
-	if isExpectedToBreak(t, "U31", "floor") {
-		return
-	}
+	t.Parallel()
+	testenv.Long(t)
 	for seed := range uint64(100) {
 		c := inPlace(4, 10*coflow.Mbps, crowdToHostZero(18, 3, 500*coflow.KB)...)
 		c.Seed, c.Threads = seed, 1
