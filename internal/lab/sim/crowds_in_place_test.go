@@ -242,9 +242,6 @@ func TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader(t *testing.
 	t.Parallel()
 	for _, ports := range []float64{0.05, 0.02} {
 		t.Run(fmt.Sprint(ports), func(t *testing.T) {
-			if ports < 0.05 && isExpectedToBreak(t, "RT1", "progress") {
-				return
-			}
 			c := floodedUplink(InPlace, ports)
 			c.Undeclared, c.Settings = false, coflow.DefaultSettings()
 			c.Settings.Slice = 0.4

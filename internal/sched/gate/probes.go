@@ -240,9 +240,8 @@ func (g *Gate) firstLargeProbe() *Flow {
 func (g *Gate) countForProbes(now coflow.Time, f *Flow, n coflow.Bytes) {
 	p := &g.probes
 	isTheirTurn := f.probeEntry.queued && g.probesPrecede(g.firstRanked(NeedGrant))
-	// The slice's grants do not wait for the uplink's bucket. So they may put it only a round into debt, and with no leader
-	// to deal them not at all, since they could then keep it empty for ever.
-	if isTheirTurn && !p.awaitUplink() || !g.terms.Floor && p.uplinkFreeAt < now+crowdedRound {
+	// The slice's grants do not wait for the uplink's bucket, so they are not charged to it. They could keep it empty for ever.
+	if isTheirTurn && !p.awaitUplink() {
 		g.chargeUplink(now, f, n)
 	}
 	switch {

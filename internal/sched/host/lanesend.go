@@ -53,6 +53,10 @@ func (s *sendScheduler) lookOut(now coflow.Time, out *Outbound) {
 	if l.isStuck {
 		return
 	}
+	if out.awaitsUnit(now) { // The kernel would grant any rest of an earlier credit, and TCP sends only through a bare unit or a segment.
+		out.publishTerms(0)
+		return
+	}
 	span := flowWindow
 	if l.terms.Urgent {
 		span = sendWindow

@@ -62,9 +62,7 @@ func (p *lanePort) prefersUnit(now coflow.Time, f *flow) bool {
 		return false
 	}
 	hasFailed := l.Limits[lane.Granting(f.side)] == f.offset+l.Unit
-	// A receiver cannot take back the rest of a segment's credit. Its sender's kernel would widen the window by that, and TCP sends only a bare unit.
-	hasRest := f.side == coflow.Ingress && l.Limits[lane.Credit] > f.offset+l.Unit
-	return !hasFailed && !hasRest && p.isCrowded(now, f)
+	return !hasFailed && p.isCrowded(now, f)
 }
 
 // isCrowded reports whether one of a lane's ports is known to need unit probes, and the lane can take them.

@@ -8,20 +8,24 @@ import (
 )
 
 // TCP sends through a window of exactly one unit, or of a segment or more. Anything between would stop the lane.
-func TestACrowdedReceiversProbeIsOneThatTCPCanUse(t *testing.T) {
-	const unit = 128
-	for rest, want := range map[coflow.Bytes]coflow.Bytes{0: unit, unit / 2: unit, 2 * unit: segment} {
-		s := newLaneNet(t, 2)
-		l := s.connect(large(1), 1, 0, 0)
-		l.Unit = unit
-		s.carry(5*ms, 0)
-		l.Ready, l.Limits[lane.Credit], l.in.peer.crowdedUntil = coflow.GB, rest, coflow.Never
-		sched := s.hosts[0].Receiver.sched
-		sched.lookIn(s.now, l.in)
-		sched.probe(s.now, l.in)
-		sched.giveCredit(s.now)
-		if got := l.Limits[lane.Credit]; got != want {
-			t.Errorf("a lane that had %d bytes of credit left has %d after a probe, and needs %d", rest, got, want)
-		}
+func TestAKernelGrantsNothingWhileAUnitProbeWaits(t *testing.T) {
+	const unit, rest = 128, 229
+	s := newLaneNet(t, 2)
+	l := s.connect(large(1), 1, 0, 0)
+	l.Unit = unit
+	s.carry(5*ms, 0)
+	l.Ready, l.Limits = coflow.GB, [lane.Stages]coflow.Bytes{rest, rest, rest}
+	sched := s.hosts[1].Sender.sched
+	sched.lookOut(s.now, l.out)
+	sched.sendUnit(s.now, l.out)
+	l.Limits[lane.Credit] = rest // The receiver has missed the return, and repeats its credit.
+	sched.lookOut(s.now, l.out)
+	if window := l.out.lane.terms.Window; l.Limits[lane.Send] != unit || window != 0 {
+		t.Errorf("TCP may send %d bytes, and the kernel may grant %d", l.Limits[lane.Send], window)
+	}
+	l.Moved = unit
+	sched.lookOut(s.now, l.out)
+	if l.out.lane.terms.Window == 0 {
+		t.Error("the unit has moved, and the kernel may still grant nothing")
 	}
 }

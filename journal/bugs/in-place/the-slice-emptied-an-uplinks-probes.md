@@ -25,8 +25,11 @@ These are the longest stalls, in seconds, by the uplink's part of a port and the
 
 Never charging them is simpler, and better here. But it broke a seed that is a test, and we had no time to tell whether that was chance.
 
-**What is left.** On the slowest of those uplinks, 2 Mbps for 80 coflows, they still stall for up to 1.4 s, or 1.8 with whole segments. With whole segments and a leader they stalled there for 1.3 s before, too (T91).
+**What was left.** On the slowest of those uplinks, 2 Mbps for 80 coflows, they still stall for up to 1.4 s, or 1.8 with whole segments. With whole segments and a leader they stalled there for 1.3 s before, too (T91).
 
 **Cost.** None was measured. With no leader, probes can take all that the slice is meant to leave.
 
-**Tests.** `TestTheSlicesGrantsLeaveLittleDebtForAnUplinksProbes` in `gate`, and `TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader` in `sim`. Its slower case is expected to fail.
+**Later, on 2027-01-10: they are never charged.** Seed 16101047 in place broke `progress` with a leader. An absent agent's floor had filled the uplink's queue for 140 ms, which slows the probes' bucket eight times. The slice's grants then kept it in debt, and the neighbour's coflows got no probe for over a second.
+With 300 coflows behind 15 Mbps, the longest stall beside a paused or a killed agent was 2.7 and 2.2 s, and is now 0.9 and 0.8. Slowing the probes at most twice did as well, but costs the slice its room. More time for a unit did not help. Seed 3320114 had broken through [another bug](the-rest-of-a-grant-voided-a-unit-probe.md).
+
+**Tests.** `TestTheSlicesGrantsLeaveLittleDebtForAnUplinksProbes` in `gate`, and `TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader` in `sim`.
