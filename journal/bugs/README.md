@@ -274,6 +274,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A late look dated many bytes at one instant](in-place/a-late-look-dated-many-bytes-at-once.md)
 - 2027-01-10 [The gate and the kernel both paid a floor (RY3)](in-place/the-gate-and-the-kernel-both-paid-a-floor.md)
 - 2027-01-10 [The rest of a grant voided a unit probe (SH1)](in-place/the-rest-of-a-grant-voided-a-unit-probe.md)
+- 2027-01-10 [A lane's last bytes hid its sender's plea for a probe](in-place/a-lanes-last-bytes-hid-its-senders-plea.md)
 - 2027-01-10 [A repeated segment passed a full window](in-place/a-repeated-segment-passed-a-full-window.md)
 
 ## Clients and commands

@@ -46,13 +46,13 @@ func (f *flow) hasMoreThanUnit() bool {
 
 // hasSmallUnit reports whether a lane can ever get unit probes. Large units would hold the room that the slice needs.
 func (f *flow) hasSmallUnit() bool {
-	return f.lane.Unit > 0 && unitCost*f.lane.Unit < min(f.least(), usualSegment)
+	return f.lane.Unit > 0 && unitCost*f.lane.Unit < min(f.lane.Segment, usualSegment)
 }
 
-// canUseUnit reports whether a lane's next probe may be a unit.
+// canUseUnit reports whether a lane's next probe may be a unit. Its last few bytes are cheaper whole.
 func (f *flow) canUseUnit() bool {
 	l := f.lane
-	return !l.over && f.hasSmallUnit() && l.unit.at == 0 && l.short == 0 && f.usable(lane.Granting(f.side)) == 0
+	return !l.over && f.hasSmallUnit() && unitCost*l.Unit < f.least() && l.unit.at == 0 && l.short == 0 && f.usable(lane.Granting(f.side)) == 0
 }
 
 // prefersUnit reports whether the first flow at the gate is to get a unit probe, if it has the time.

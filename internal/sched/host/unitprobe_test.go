@@ -29,3 +29,17 @@ func TestAKernelGrantsNothingWhileAUnitProbeWaits(t *testing.T) {
 		t.Error("the unit has moved, and the kernel may still grant nothing")
 	}
 }
+
+// A crowded sender asks for a coflow's probe on any one of its lanes. The receiver heeds that only for a lane that is crowded.
+func TestALaneWithAFewBytesLeftIsStillCrowded(t *testing.T) {
+	s := newLaneNet(t, 2)
+	l := s.connect(large(1), 1, 0, 0)
+	l.Unit = 128
+	s.carry(5*ms, 0)
+	l.Ready, l.in.peer.crowdedUntil = 292, coflow.Never
+	sched := s.hosts[0].Receiver.sched
+	sched.lookIn(s.now, l.in)
+	if crowded, unit := sched.lanes.isCrowded(s.now, &l.in.flow), l.in.canUseUnit(); !crowded || unit {
+		t.Errorf("it is crowded: %v; it can use a unit: %v", crowded, unit)
+	}
+}
