@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,17 +22,21 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// A claimPool is a pool of host 0, with one order at a time.
+// A claimPool is a pool with one order at a time.
 type claimPool struct {
 	*testbed
 	pool *tunnel.Pool
 }
 
-func (b *testbed) openPool() claimPool {
-	pool := must(b.caller(0).OpenPool(b.ctx))
+func (b *testbed) openPool() claimPool { return b.openPoolOn(0) }
+
+func (b *testbed) openPoolOn(host int) claimPool {
+	pool := must(b.caller(host).OpenPool(b.ctx))
 	b.Cleanup(pool.Close)
 	return claimPool{b, pool}
 }
@@ -223,6 +228,19 @@ func TestALateRefusalResetsAndTheNextClaimHearsWhy(t *testing.T) {
 	}
 }
 
+// The server's port has turns for ten coflows. It takes a claim that is already promised, and must then stop further promises.
+func TestACrowdedServerEndsEarlyAnswers(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) {
+		c.Hosts[0].Capacity = config.Rate(coflow.Mbps)
+	}})
+	b.startCrowd(20, 1, 0)
+	pool, late := b.openPoolOn(1), b.connect(1, 0)
+	b.eventually("a claim is refused for the crowd", func() bool {
+		return strings.Contains(pool.give(tunnel.OpClaim, late, b.register()).Message, "cannot keep more coflows moving")
+	})
+}
+
 func TestAnEarlyAnswerRefusesWhatAnyOtherDoes(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf, over, pool, others := b.register(), b.register(), b.openPool(), b.connect(0, 1)
@@ -271,7 +289,11 @@ func (c *claimPool) insist(order tunnel.Order) {
 
 func TestPromisedClaimsAreCountedExactlyThroughKillsAndPauses(t *testing.T) {
 	testenv.Long(t)
-	b := newTestbed(t, cluster.Options{Hosts: 2})
+	t.Run("a plain port", func(t *testing.T) { newTestbed(t, cluster.Options{Hosts: 2}).claimThroughFaults() })
+	t.Run("a listed port", func(t *testing.T) { newTestbed(t, intercepting(2)).claimThroughFaults() })
+}
+
+func (b *testbed) claimThroughFaults() {
 	coflows, moved := []client.Coflow{b.register(), b.register(), b.register()}, make([]atomic.Int64, 3)
 	var done atomic.Bool
 	var workers sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -107,6 +108,22 @@ func TestPathsThatAlterHeaders(t *testing.T) {
 			b.finish(up, down)
 		})
 	}
+}
+
+func TestALabelIsRelayedWhereSignalsAreDropped(t *testing.T) {
+	const rounds, size = 10, 20 * coflow.KB
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	p, pool := b.middlebox(func(_ int, s []byte) bool { return !isSignal(s) }), b.openPool()
+	even, odd := b.register(), b.register()
+	for range rounds {
+		pool.order(tunnel.OpClaim, p, even)
+		b.fetch(p, size)
+		pool.order(tunnel.OpClaim, p, odd)
+		b.fetch(p, size)
+		pool.order(tunnel.OpRelease, p, odd)
+	}
+	b.expectCount(even, rounds*(requestSize+size))
+	b.expectCount(odd, rounds*(requestSize+size))
 }
 
 func TestSignalsMayStopAndResumeWhileAConnectionRuns(t *testing.T) {
