@@ -53,15 +53,40 @@ The last two apply only if the release precedes the last byte's reading. The ben
 
 ## Measured
 
-| | before | early answers | fewer messages |
-| --- | --- | --- | --- |
-| the lone shuffle: messages | 176 | 195 | 130 |
-| `crowded`, 16 hosts: small p99 | 19 | 17.6 | |
+`crowded` ran on 16 hosts and 32 quiet cores, for 12 s, with seeds 7201; 7202; 7203. The first seed lost 2 to 3.5% of its time to the hypervisor.
 
-The first row is from five shared cores. Early answers add messages, since a release now more often comes while its bytes are under way.
+| | the commit before | early answers | fewer messages |
+| --- | --- | --- | --- |
+| `crowded`: small p99 | 22.9; 16.6; 19.1 | 19.9; 17.6; 17.2 | |
+| small p95 | 17.8; 13.5; 14.1 | 15.4; 12.1; 12.7 | |
+| cores of one agent | 0.51; 0.45; 0.46 | 0.52; 0.44; 0.46 | |
+| the lone shuffle's messages | 176 | 182 | 130, on five shared cores |
+
+**Early answers gained only a tenth by themselves.** Taking one step for all that is ready had just removed half of the claims' wait, and most of the rest was [the job's wait for its core](real-time-only-on-crowded-cores.md).
 
 We traced what is left of a claim's time, on one host of `crowded` folded onto two hosts with two cores each. Of 1,918 claims, 14 waited for the other host, and 5% needed a new connection, which took 0.3 ms.
 An early answer took the job 1.8 ms at the median and 10 at p99. The agent had about 0.5 ms of that. The rest is the job's own queue for its cores.
+
+### A new connection for each fetch
+
+`BenchmarkNewConnections` in `agent/inplace` claims through a pool, on links of 1 Gbps. These are single runs on five shared cores.
+
+| fetches a second | plain TCP | in place | ratio; the target is 0.9 |
+| --- | --- | --- | --- |
+| 8 clients, 1 MB | 114 | 119 | 1.0 |
+| 8 clients, 64 KB | 1,838 | 1,412 | 0.77 |
+| 1 client, 64 KB | 1,486 | 534 | 0.36 |
+
+A burst of 1,500 took 0.56 s of the client's agent and 0.52 s of the server's, from claim to close. The target was 0.3 s.
+Its profile is flat. A quarter is the packets that the agent makes, with the emulated network behind them. Allocation has 12%, notes 7%, and adopting sockets 6%.
+
+## What is left
+
+- **The kernels do not pair when a connection opens.** A new one needs a message each way before its first ask. The server's kernel would have to take a slot at the first signal.
+- **A claim is still two flows of the cores,** with four messages at least. One message would need the signals to say how far a program has read, and TCP's option is full.
+- **The job still waits for its answer.** It need not, if a release could leave the connection held for the next claim. But the label would then have to come between the server's last answer and the next request, which only the job knows.
+- **Dask and Flink** make one claim for each new connection, through `/v1/claim`. We did not measure what an early answer would gain them.
+- **The simulator** still models claims that wait for both hosts.
 
 ## What did not help
 
