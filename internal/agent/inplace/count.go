@@ -34,7 +34,7 @@ func (c *connection) nextRuler(t claimTerms) ruler {
 		start = clamp.Earlier(start, written)
 	}
 	for _, cl := range c.claims {
-		if cl.sender != nil && cl.closed {
+		if cl.sender != nil && cl.closed && cl.Size > 0 { // An empty one may have begun beyond the label.
 			start = start.Plus(int(max(cl.Size-cl.sentOffset(start, st), 0)))
 		}
 	}

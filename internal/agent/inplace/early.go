@@ -136,7 +136,7 @@ func (c *connection) relabel() clamp.Label {
 	label, st := c.NextLabel(), c.State()
 	if t := c.tenures[coflow.Egress]; t != nil && t.claim.sender != nil && t.claim.sender.flow != nil {
 		locked := c.service.locked
-		locked.Core().Sender.ReturnUnwritten(locked.Now(), t.claim.sender.flow.out, coflow.Bytes(max(st.Written.Since(st.Sent), 0)))
+		locked.Core().Sender.ReturnUnwritten(locked.Now(), t.claim.sender.flow.out)
 	} else if c.mode != clamp.Watched {
 		c.StopAt(st.Sent)
 	}

@@ -127,7 +127,7 @@ func TestUploadsOfPromisedClaimsAreReadAndCounted(t *testing.T) {
 func TestAClaimIsHeldAndCountedBeforeTheServersAgentHearsOfIt(t *testing.T) {
 	testenv.Long(t)
 	movesLittle(t)
-	const size = 100 * coflow.KB
+	const size = 600 * coflow.KB // The floor may pay a third of that at once.
 	for name, c := range map[string]struct {
 		released, closed bool
 		killed           []int

@@ -265,10 +265,11 @@ func (s *sendScheduler) returnStanding(now coflow.Time, out *Outbound) {
 	}
 }
 
-// ReturnUnwritten gives up a lane's asks, credit and grants for all but so many more bytes.
-func (s *Sender) ReturnUnwritten(now coflow.Time, out *Outbound, unsent coflow.Bytes) {
+// ReturnUnwritten gives up a lane's asks, credit and grants for bytes that its program has yet to write.
+func (s *Sender) ReturnUnwritten(now coflow.Time, out *Outbound) {
 	if out.usesLane() {
-		s.sched.returnBeyond(now, out, out.offset+unsent)
+		s.sched.lookOut(now, out) // The kernel may have asked for more since the last look.
+		s.sched.returnBeyond(now, out, out.offset+max(out.lane.Written-out.lane.Own, 0))
 	}
 }
 
