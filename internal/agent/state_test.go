@@ -33,6 +33,7 @@ func TestSavedStateNamesItsFormat(t *testing.T) {
 func TestALargeDirectoryIsSavedAsDifferences(t *testing.T) {
 	b := newTestbed(t, 1)
 	node := *b.agents[0].node
+	node.Cluster = new(*node.Cluster) // The running agent reads the paths.
 	node.Paths.Data = t.TempDir()
 	a := &Agent{node: &node, log: b.agents[0].log}
 	saved := must(a.loadState())
