@@ -85,7 +85,7 @@ func TestAConnectionIsScheduledBeforeBetweenAndAfterItsClaims(t *testing.T) {
 		up := flood(born.client, born.server)
 		down := flood(born.server, born.client)
 		b.await(200*coflow.KB, up, down)
-		b.expectLoadsUnder(coflow.DefaultSettings().Slice)
+		b.expectLoadsUnder(floorOfFlow * withSignals)
 		restart()
 		b.check(b.AwaitLeases(b.ctx))
 		b.await(5*coflow.MB, up, down)
