@@ -182,7 +182,7 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 		if share := summary.Shares[t.ID]; call.by.Owns(t.ID) {
 			o.Shares = append(o.Shares, &apiv1.TenantShare{
 				Tenant: t.Name, Weight: t.Weight, ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled),
-				CoflowSeconds: share.Took.Seconds(), WaitedSeconds: share.Waited.Seconds(),
+				CoflowSeconds: share.Took.Seconds(), WaitedSeconds: share.Waited.Seconds(), AtCapSeconds: share.AtCap.Seconds(),
 			})
 		}
 	}

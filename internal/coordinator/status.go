@@ -14,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/ops/version"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -161,9 +162,14 @@ func (c *Coordinator) showHost(h registry.Host, view plan.HostView) *apiv1.Host 
 
 func (c *Coordinator) showTenant(s *registry.Setup, t registry.Tenant) *apiv1.Tenant {
 	active, queued := s.LimitsOf(t)
+	var share survey.Share
+	if summary := c.Summary(); summary != nil {
+		share = summary.Shares[t.ID]
+	}
 	return &apiv1.Tenant{
 		Id: uint32(t.ID), Name: t.Name, Weight: t.Weight, MaxActive: uint32(active), MaxQueued: uint32(queued),
 		TokenIds: tokenIDs(t.Tokens), Coflows: showCounts(c.CountsOf(t.ID)), Min: showPortRate(t.Min), Cap: showPortRate(t.Cap),
+		ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled), AtCapSeconds: share.AtCap.Seconds(),
 	}
 }
 

@@ -109,6 +109,13 @@ func TestTermsAndUrgencyReachRunningCoflows(t *testing.T) {
 			return nil
 		})
 	}
+	eventually(t, func() error {
+		list, why := s.admin(t, "tenant list"), s.admin(t, fmt.Sprint("explain ", bobs.ID))
+		if !strings.Contains(list, "1Mbps, reached") || !strings.Contains(why, "The limit is a cap") {
+			return fmt.Errorf("bob's cap is not named in\n%s\nor in\n%s", list, why)
+		}
+		return nil
+	})
 }
 
 func TestInvalidChangesAreRefusedWhole(t *testing.T) {

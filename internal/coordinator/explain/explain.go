@@ -156,6 +156,9 @@ func (q *analysis) limit() (apiv1.Limit, *port) {
 	if p := q.first(func(p *port) bool { return p.silent || p.view.Floor && p.Backlogged > 0 }); p != nil {
 		return apiv1.Limit_LIMIT_FLOOR, p
 	}
+	if p := q.first(func(p *port) bool { return p.AtCap && p.Backlogged > 0 }); p != nil {
+		return apiv1.Limit_LIMIT_CAP, p
+	}
 	busy := q.contended((*port).full)
 	q.uplinks, q.paths = q.limitingUplinks(), q.congestedPaths()
 	if len(q.uplinks) > 0 && (busy == nil || q.uplinks[0].limitsMoreThan(busy)) {
@@ -262,8 +265,10 @@ func withoutNegligible(coflows []plan.HostCoflowView, side coflow.Side, capacity
 
 // rank ranks a coflow as the gate does. It ignores the slice, whose grants come and go within a second.
 func (q *analysis) rank(u plan.HostCoflowView, side coflow.Side) policy.Rank {
+	p := u.Ports[side]
 	return q.rules.Rank(&policy.FlowState{
-		Key: coflow.FlowKey{Coflow: u.Coflow}, Queue: u.Queue, RanksAs: max(u.Queue, u.Ports[side].ThrottledTo), Planned: u.Rates[side] > 0,
+		Key: coflow.FlowKey{Coflow: u.Coflow}, Queue: u.Queue, RanksAs: max(u.Queue, p.ThrottledTo, p.YieldsTo), Planned: u.Rates[side] > 0,
+		Behind: min(p.Behind, policy.BehindLevels), AfterUrgent: min(p.YieldsTo, 1),
 	})
 }
 

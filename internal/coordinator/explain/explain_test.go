@@ -104,8 +104,11 @@ func TestWhatIsBlamed(t *testing.T) {
 				s.meets(11+id, 0, 0).Bytes = 100 * coflow.KB
 			}
 		}, "NETWORK", "behind 98 coflows"},
-		"under fair sharing": {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
-		"over its allowance": {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
+		"under fair sharing":              {func(s *scene) { s.meets(9, 1, 0); s.Setup.Settings.Policy = coflow.Fair }, "NETWORK", "shares that with 1 other"},
+		"at its cap":                      {func(s *scene) { s.receiver().AtCap = true }, "CAP", "has all that its cap allows"},
+		"behind a tenant that catches up": {func(s *scene) { s.meets(11, 1, 9).Behind = 1 }, "NETWORK", "behind its weighted share"},
+		"behind a more urgent one":        {func(s *scene) { s.meets(11, 0, 9); s.receiver().YieldsTo = 9 }, "NETWORK", "a more urgent coflow"},
+		"over its allowance":              {func(s *scene) { s.meets(11, 1, 9); s.receiver().ThrottledTo = 10 }, "ALLOWANCE", "as if it were in queue 10"},
 		"cut off from its receiver (OC8)": {func(s *scene) {
 			s.sender().Backlogged, s.sender().Buffered, s.receiver().Backlogged = 0, 1000, 0
 		}, "NETWORK", "does not hear that of their receiver"},

@@ -84,6 +84,8 @@ func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 		return q.uplinkVerdict()
 	case apiv1.Limit_LIMIT_PATH:
 		return q.pathVerdict()
+	case apiv1.Limit_LIMIT_CAP:
+		return fmt.Sprintf("The limit is a cap: on %v, its tenant or its department has all that its cap allows. `shufflefair tenant list` shows the caps.", p)
 	case apiv1.Limit_LIMIT_ALLOWANCE:
 		return fmt.Sprintf("The limit is its tenant's allowance. The tenant has lately had more than its part of %v, so its coflows there "+
 			"rank below their queues and other tenants go first. That wears off once it lets up, and splitting the work into more coflows does not help.", p)
@@ -177,6 +179,12 @@ func (q *analysis) findings(answer *apiv1.ExplainResponse, p *port) (all []*apiv
 		add("allowance", "Its tenant is far over its allowance there, so it is served after every queue.")
 	} else if p.ThrottledTo > 0 {
 		add("allowance", fmt.Sprintf("Its tenant is over its allowance there, so it is served as if it were in queue %d.", p.ThrottledTo))
+	}
+	if p.YieldsTo > 0 {
+		add("urgency", "Its tenant has a more urgent coflow there, which goes first.")
+	}
+	if slices.ContainsFunc(p.ahead, func(u plan.HostCoflowView) bool { return u.Ports[p.side].Behind > 0 && u.Tenant != q.Coflow.Tenant }) {
+		add("weights", "Another tenant is behind its weighted share there, so its large coflows go first until it has caught up.")
 	}
 	if len(p.ahead) > 0 {
 		add("ahead", q.ahead(p, answer.Ahead))

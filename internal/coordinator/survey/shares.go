@@ -16,6 +16,7 @@ type Share struct {
 	Entitled, Received coflow.Bytes
 	// Its coflows that have ended Took so long in all, and Waited for the network for so much of that.
 	Took, Waited time.Duration
+	AtCap        time.Duration // for how long its cap has bound, summed over all ports
 }
 
 // Shares are by tenant.
@@ -23,7 +24,7 @@ type Shares map[coflow.Tenant]Share
 
 func (s Shares) add(t coflow.Tenant, more Share) {
 	was := s[t]
-	s[t] = Share{was.Entitled + more.Entitled, was.Received + more.Received, was.Took + more.Took, was.Waited + more.Waited}
+	s[t] = Share{was.Entitled + more.Entitled, was.Received + more.Received, was.Took + more.Took, was.Waited + more.Waited, was.AtCap + more.AtCap}
 }
 
 // Count adds what one agent's counters have gained. An agent only ever appends to its list.
@@ -34,7 +35,7 @@ func (s Shares) Count(before, after []wire.Share) {
 			was = before[i]
 		}
 		if now != was {
-			s.add(now.Tenant, Share{Entitled: max(now.Entitled-was.Entitled, 0), Received: max(now.Received-was.Received, 0)})
+			s.add(now.Tenant, Share{Entitled: max(now.Entitled-was.Entitled, 0), Received: max(now.Received-was.Received, 0), AtCap: max(now.AtCap-was.AtCap, 0)})
 		}
 	}
 }

@@ -62,4 +62,7 @@ func (u *PortCoflow) walk(f *fields) {
 	integer(f, 9, &u.Busy)
 	integer(f, 10, &u.Buffered)
 	integer(f, 11, &u.Crossed)
+	integer(f, 12, &u.Behind)
+	integer(f, 13, &u.YieldsTo)
+	boolean(f, 14, &u.AtCap)
 }

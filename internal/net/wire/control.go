@@ -126,6 +126,9 @@ type PortCoflow struct {
 	Stalled     uint32       // the open flows whose reader is absent or not reading
 	Finished    uint32
 	ThrottledTo uint8 // if the tenant is over its allowance here, the queue to which the coflow is demoted
+	Behind      uint8 // its tenant's turn here, as in policy.FlowState
+	YieldsTo    uint8 // the queue of a more urgent coflow of its tenant that it goes behind here, or 0
+	AtCap       bool  // Its tenant has lately been held to its cap here.
 	Waiting     bool  // A flow has long been backlogged without a break. A change of this field alone causes no report.
 	// Busy is for how long the coflow has had a backlogged flow here. Only an ingress port counts it.
 	Busy time.Duration
@@ -163,6 +166,7 @@ type PortTotals struct {
 type Share struct {
 	Tenant             coflow.Tenant
 	Entitled, Received coflow.Bytes
+	AtCap              time.Duration // for how long its cap has bound, on each of the two ports
 }
 
 // A Fence is a fencing token, which orders leases. An agent ignores a lease whose fence is not above the last one's.

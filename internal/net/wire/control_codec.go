@@ -123,19 +123,22 @@ type portColumns [7]uint64
 func (u *PortCoflow) pack(c *portColumns) {
 	*c = portColumns{
 		uint64(u.Bytes), uint64(u.Largest), uint64(u.Open), uint64(u.Backlogged), uint64(u.Stalled), uint64(u.Finished),
-		uint64(u.ThrottledTo),
+		uint64(u.YieldsTo)<<16 | uint64(u.Behind)<<8 | uint64(u.ThrottledTo),
+	}
+	if u.AtCap {
+		c[6] |= 1 << 24
 	}
 }
 
 func (u *PortCoflow) unpack(c *portColumns) bool {
 	u.Bytes = coflow.Bytes(c[0])
 	u.Largest = coflow.Bytes(c[1])
-	u.ThrottledTo = uint8(c[6])
+	u.ThrottledTo, u.Behind, u.YieldsTo, u.AtCap = uint8(c[6]), uint8(c[6]>>8), uint8(c[6]>>16), c[6]>>24 != 0
 	u.Open = uint32(c[2])
 	u.Backlogged = uint32(c[3])
 	u.Stalled = uint32(c[4])
 	u.Finished = uint32(c[5])
-	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32 && c[6] <= math.MaxUint8
+	return max(c[0], c[1]) <= maxSigned && c[2]|c[3]|c[4]|c[5] <= math.MaxUint32 && c[6] < 1<<25
 }
 
 func (a *Acked) walk(f *fields) {
@@ -159,6 +162,7 @@ func (s *Share) walk(f *fields) {
 	integer(f, 1, &s.Tenant)
 	integer(f, 2, &s.Entitled)
 	integer(f, 3, &s.Received)
+	integer(f, 4, &s.AtCap)
 }
 
 func (fence *Fence) walk(f *fields) {

@@ -76,12 +76,17 @@ func newTenantRemoveCommand() *cobra.Command {
 }
 
 func showTenants(w io.Writer, tenants ...*apiv1.Tenant) {
-	t := newTable(w, "tenant", "weight", "active", "queued", "tokens", "min", "cap")
+	t := newTable(w, "tenant", "weight", "active", "queued", "tokens", "min", "cap", "got in 1m", "promised")
 	for _, tenant := range tenants {
+		most := showPortRate(tenant.Cap)
+		if tenant.Cap != nil && tenant.AtCapSeconds > 0 {
+			most += ", reached"
+		}
 		t.row(tenant.Name, tenant.Weight,
 			fmt.Sprintf("%d of %d", tenant.Coflows.GetActive(), tenant.MaxActive),
 			fmt.Sprintf("%d of %d", tenant.Coflows.GetQueued(), tenant.MaxQueued),
-			len(tenant.TokenIds), showPortRate(tenant.Min), showPortRate(tenant.Cap))
+			len(tenant.TokenIds), showPortRate(tenant.Min), most,
+			coflow.Bytes(tenant.ReceivedBytes).Rounded(), coflow.Bytes(tenant.GuaranteedBytes).Rounded())
 	}
 	t.flush()
 }

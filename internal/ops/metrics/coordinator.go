@@ -90,7 +90,8 @@ func (s scrape) tenants(c *coordinator.Coordinator, p *survey.Summary) {
 		s.gauge("tenant_coflows", coflows, float64(counts.Active), "tenant", t.Name, "state", "active")
 		s.gauge("tenant_coflows", coflows, float64(counts.Queued), "tenant", t.Name, "state", "queued")
 		s.counter("tenant_received_bytes_total", "Bytes delivered to a tenant, on all hosts.", float64(total.Received), "tenant", t.Name)
-		s.counter("tenant_guaranteed_bytes_total", "Bytes that the slice has entitled a tenant to, on all hosts.", float64(total.Entitled), "tenant", t.Name)
+		s.counter("tenant_guaranteed_bytes_total", "Bytes that the slice or its minimum has entitled a tenant to, on all hosts.", float64(total.Entitled), "tenant", t.Name)
+		s.counter("tenant_at_cap_seconds_total", "For how long a tenant's cap has held it back, summed over all ports.", total.AtCap.Seconds(), "tenant", t.Name)
 		s.counter("tenant_coflow_seconds_total", "The lifetimes of a tenant's coflows that have ended, inferred ones too.", total.Took.Seconds(), "tenant", t.Name)
 		s.counter("tenant_network_wait_seconds_total", "The part of those lifetimes that was spent behind other traffic, with both programs ready.", total.Waited.Seconds(), "tenant", t.Name)
 	}

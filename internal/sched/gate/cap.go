@@ -6,7 +6,11 @@ package gate
 //
 // Invariant: but for probes, no second holds more than the cap's rate over that second, capDepth, capOverdraft and capFrame.
 
-import "github.com/shufflefair/shufflefair/internal/coflow"
+import (
+	"iter"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
 
 // A hold says which of a tenant's flows wait for its cap.
 type hold uint8
@@ -74,6 +78,9 @@ func (g *Gate) chargeCaps(now coflow.Time, f *Flow, n coflow.Bytes) {
 	if max(t.cap.hold, t.department.cap.hold) > t.hold {
 		g.holdsTenants = true
 		g.followHolds(t.department)
+	}
+	if max(t.hold, t.uplinkCap.hold) != holdNone {
+		t.heldAt = now
 	}
 }
 
@@ -150,4 +157,19 @@ func (g *Gate) LowestCap() coflow.Rate {
 		}
 	}
 	return lowest
+}
+
+func (t *tenant) isAtCap(now coflow.Time) bool {
+	return t.hold != holdNone || t.heldAt != 0 && now-t.heldAt <= ReviewPeriod
+}
+
+// TenantsAtCap yields those that their caps have held back within a ReviewPeriod.
+func (g *Gate) TenantsAtCap(now coflow.Time) iter.Seq[coflow.Tenant] {
+	return func(yield func(coflow.Tenant) bool) {
+		for _, t := range g.tenants {
+			if t.isAtCap(now) && !yield(t.id) {
+				return
+			}
+		}
+	}
 }

@@ -46,6 +46,21 @@ func (c *Coflow) ThrottledTo() uint8 {
 	return c.ranksAs()
 }
 
+// Terms says what its tenant's terms and its urgency do to the coflow's rank, as policy.FlowState has that, and whether a cap binds.
+func (c *Coflow) Terms(now coflow.Time) (behind, yieldsTo uint8, atCap bool) {
+	if len(c.flows) == 0 {
+		return 0, 0, false
+	}
+	s := &c.flows[0].state
+	if s.AfterUrgent > 0 {
+		yieldsTo = s.RanksAs
+	}
+	if s.RanksAs >= policy.TopQueues {
+		behind = s.Behind
+	}
+	return behind, yieldsTo, c.tenant.isAtCap(now)
+}
+
 // Flows are the coflow's flows at the gate.
 func (c *Coflow) Flows() []*Flow { return c.flows }
 

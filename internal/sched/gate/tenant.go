@@ -29,6 +29,7 @@ type tenant struct {
 	leastCap coflow.Rate // the lower of its own cap and its department's, or 0
 	// uplinkCap is this host's part of the tenant's cap on the rack's port. Only the flows that cross that pay it.
 	uplinkCap capBucket
+	heldAt    coflow.Time // when a grant last left it held, or 0
 	hold      hold
 
 	// These fields are for the slice. Amounts are in bytes.

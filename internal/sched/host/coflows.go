@@ -178,7 +178,7 @@ func (cs *Coflows) reviewSoon(now coflow.Time) {
 // them no flows.
 func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCoflow) (empty bool)) {
 	cs.all = slices.DeleteFunc(cs.all, func(c *hostCoflow) bool {
-		cs.finishFigures(c)
+		cs.finishFigures(now, c)
 		if c.burst != nil {
 			cs.reviewInferred(now, c)
 		}
@@ -203,7 +203,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 	outcome.Trim(cs.outcomes)
 }
 
-func (cs *Coflows) finishFigures(c *hostCoflow) {
+func (cs *Coflows) finishFigures(now coflow.Time, c *hostCoflow) {
 	for side := range c.ports {
 		p := &c.ports[side]
 		to := p.gated.ThrottledTo()
@@ -212,6 +212,7 @@ func (cs *Coflows) finishFigures(c *hostCoflow) {
 		}
 		p.Stalled = p.stalling
 		p.ThrottledTo = to
+		p.Behind, p.YieldsTo, p.AtCap = p.gated.Terms(now) // A coflow that has any of these is large, and its counts are reported often.
 		p.stalling = 0
 		p.Waiting = p.waiting
 		p.waiting = false

@@ -227,6 +227,11 @@ func (h *Host) review(now coflow.Time) {
 	h.Coflows.nextReview = coflow.Never
 	h.Coflows.review(now, h.closeEnded)
 	h.advertiseBoth(now, (*gate.Gate).Review)
+	for _, g := range h.gates {
+		for tenant := range g.TenantsAtCap(now) {
+			h.usage.AddTimeAtCap(tenant, gate.ReviewPeriod)
+		}
+	}
 	if len(h.Coflows.all) > 0 || !h.gates[coflow.Egress].Idle() || !h.gates[coflow.Ingress].Idle() {
 		h.Coflows.nextReview = now + gate.ReviewPeriod
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -20,6 +21,7 @@ func (s *hostShard) addShares(gains []wire.Share) {
 		}
 		s.shares[gain.Tenant] = wire.Share{
 			Tenant: gain.Tenant, Entitled: addBytes(sum.Entitled, max(gain.Entitled, 0)), Received: addBytes(sum.Received, max(gain.Received, 0)),
+			AtCap: sum.AtCap + min(max(gain.AtCap, 0), time.Hour),
 		}
 	}
 }

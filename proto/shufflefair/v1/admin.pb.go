@@ -411,10 +411,14 @@ type Tenant struct {
 	TokenIds  []string `protobuf:"bytes,6,rep,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
 	Coflows   *Counts  `protobuf:"bytes,7,opt,name=coflows,proto3" json:"coflows,omitempty"`
 	// Unset for none.
-	Min           *PortRate `protobuf:"bytes,8,opt,name=min,proto3" json:"min,omitempty"`
-	Cap           *PortRate `protobuf:"bytes,9,opt,name=cap,proto3" json:"cap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Min *PortRate `protobuf:"bytes,8,opt,name=min,proto3" json:"min,omitempty"`
+	Cap *PortRate `protobuf:"bytes,9,opt,name=cap,proto3" json:"cap,omitempty"`
+	// These three are of the last minute, as in TenantShare. Only the leader knows them.
+	ReceivedBytes   float64 `protobuf:"fixed64,10,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	GuaranteedBytes float64 `protobuf:"fixed64,11,opt,name=guaranteed_bytes,json=guaranteedBytes,proto3" json:"guaranteed_bytes,omitempty"`
+	AtCapSeconds    float64 `protobuf:"fixed64,12,opt,name=at_cap_seconds,json=atCapSeconds,proto3" json:"at_cap_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -508,6 +512,27 @@ func (x *Tenant) GetCap() *PortRate {
 		return x.Cap
 	}
 	return nil
+}
+
+func (x *Tenant) GetReceivedBytes() float64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *Tenant) GetGuaranteedBytes() float64 {
+	if x != nil {
+		return x.GuaranteedBytes
+	}
+	return 0
+}
+
+func (x *Tenant) GetAtCapSeconds() float64 {
+	if x != nil {
+		return x.AtCapSeconds
+	}
+	return 0
 }
 
 type Host struct {
@@ -3497,7 +3522,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06Counts\x12\x16\n" +
 	"\x06queued\x18\x01 \x01(\rR\x06queued\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\rR\x06active\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xa9\x02\n" +
+	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xa1\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3509,7 +3534,11 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\ttoken_ids\x18\x06 \x03(\tR\btokenIds\x120\n" +
 	"\acoflows\x18\a \x01(\v2\x16.shufflefair.v1.CountsR\acoflows\x12*\n" +
 	"\x03min\x18\b \x01(\v2\x18.shufflefair.v1.PortRateR\x03min\x12*\n" +
-	"\x03cap\x18\t \x01(\v2\x18.shufflefair.v1.PortRateR\x03cap\"\xc9\x03\n" +
+	"\x03cap\x18\t \x01(\v2\x18.shufflefair.v1.PortRateR\x03cap\x12%\n" +
+	"\x0ereceived_bytes\x18\n" +
+	" \x01(\x01R\rreceivedBytes\x12)\n" +
+	"\x10guaranteed_bytes\x18\v \x01(\x01R\x0fguaranteedBytes\x12$\n" +
+	"\x0eat_cap_seconds\x18\f \x01(\x01R\fatCapSeconds\"\xc9\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

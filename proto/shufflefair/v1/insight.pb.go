@@ -44,6 +44,8 @@ const (
 	Limit_LIMIT_UPLINK Limit = 9
 	// Its bytes queue between its hosts, at no port that the cluster knows of.
 	Limit_LIMIT_PATH Limit = 10
+	// Its tenant has all that its cap allows on a port.
+	Limit_LIMIT_CAP Limit = 11
 )
 
 // Enum value maps for Limit.
@@ -60,6 +62,7 @@ var (
 		8:  "LIMIT_FLOOR",
 		9:  "LIMIT_UPLINK",
 		10: "LIMIT_PATH",
+		11: "LIMIT_CAP",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED": 0,
@@ -73,6 +76,7 @@ var (
 		"LIMIT_FLOOR":       8,
 		"LIMIT_UPLINK":      9,
 		"LIMIT_PATH":        10,
+		"LIMIT_CAP":         11,
 	}
 )
 
@@ -1202,6 +1206,8 @@ type TenantShare struct {
 	// The lifetimes of its coflows that have ended in the window, and for how much of those they waited for the network.
 	CoflowSeconds float64 `protobuf:"fixed64,5,opt,name=coflow_seconds,json=coflowSeconds,proto3" json:"coflow_seconds,omitempty"`
 	WaitedSeconds float64 `protobuf:"fixed64,6,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	// For how long its cap has held it back, summed over all ports.
+	AtCapSeconds  float64 `protobuf:"fixed64,7,opt,name=at_cap_seconds,json=atCapSeconds,proto3" json:"at_cap_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1280,13 @@ func (x *TenantShare) GetCoflowSeconds() float64 {
 func (x *TenantShare) GetWaitedSeconds() float64 {
 	if x != nil {
 		return x.WaitedSeconds
+	}
+	return 0
+}
+
+func (x *TenantShare) GetAtCapSeconds() float64 {
+	if x != nil {
+		return x.AtCapSeconds
 	}
 	return 0
 }
@@ -2265,14 +2278,15 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\tobserving\x18\t \x01(\bR\tobserving\"N\n" +
 	"\tQueueLoad\x12\x18\n" +
 	"\acoflows\x18\x01 \x01(\rR\acoflows\x12'\n" +
-	"\x0fthreshold_bytes\x18\x02 \x01(\x01R\x0ethresholdBytes\"\xdd\x01\n" +
+	"\x0fthreshold_bytes\x18\x02 \x01(\x01R\x0ethresholdBytes\"\x83\x02\n" +
 	"\vTenantShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x01R\rreceivedBytes\x12)\n" +
 	"\x10guaranteed_bytes\x18\x04 \x01(\x01R\x0fguaranteedBytes\x12%\n" +
 	"\x0ecoflow_seconds\x18\x05 \x01(\x01R\rcoflowSeconds\x12%\n" +
-	"\x0ewaited_seconds\x18\x06 \x01(\x01R\rwaitedSeconds\"\x85\x01\n" +
+	"\x0ewaited_seconds\x18\x06 \x01(\x01R\rwaitedSeconds\x12$\n" +
+	"\x0eat_cap_seconds\x18\a \x01(\x01R\fatCapSeconds\"\x85\x01\n" +
 	"\n" +
 	"Completion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
@@ -2335,7 +2349,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\x0ehosts_at_floor\x18\x04 \x01(\rR\fhostsAtFloor\x12\x16\n" +
 	"\x06active\x18\x05 \x01(\rR\x06active\x12\x1b\n" +
 	"\tsmall_p50\x18\x06 \x01(\x01R\bsmallP50\x12\x1b\n" +
-	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xd3\x01\n" +
+	"\tsmall_p99\x18\a \x01(\x01R\bsmallP99*\xe2\x01\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2350,7 +2364,8 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\fLIMIT_UPLINK\x10\t\x12\x0e\n" +
 	"\n" +
 	"LIMIT_PATH\x10\n" +
-	"2\xc8\x04\n" +
+	"\x12\r\n" +
+	"\tLIMIT_CAP\x10\v2\xc8\x04\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +

@@ -87,9 +87,9 @@ function rackTable(racks) {
 function shareTable(shares) {
   const rows = shares.map(({ receivedBytes: got = 0, guaranteedBytes: due = 0, ...s }) => ({ ...s, got, due, ratio: due ? got / due : Infinity }));
   rows.sort((a, b) => Math.min(a.ratio, 2) - Math.min(b.ratio, 2) || a.tenant.localeCompare(b.tenant));
-  return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio', 'Waited'], rows.map(({ tenant, weight, got, due, ratio, coflowSeconds, waitedSeconds = 0 }) => {
+  return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio', 'Waited'], rows.map(({ tenant, weight, got, due, ratio, coflowSeconds, waitedSeconds = 0, atCapSeconds }) => {
     const scale = Math.max(got, due, 1), short = ratio < 1;
-    return [tenant, rounded(weight), bar(stretch(short ? 'floor' : 'small', got / scale), due ? html('div', { class: 'tick', style: { left: percent(due / scale) } }) : ''),
+    return [atCapSeconds ? html('span', { title: 'Its cap has lately held it back' }, `${tenant} (capped)`) : tenant, rounded(weight), bar(stretch(short ? 'floor' : 'small', got / scale), due ? html('div', { class: 'tick', style: { left: percent(due / scale) } }) : ''),
       bytes(got), bytes(due), due ? html('b', { class: short ? 'warn' : 'good' }, `${rounded(ratio)}×`) : '–',
       coflowSeconds ? html('span', { title: `Its coflows took ${duration(coflowSeconds)}, and waited for the network for ${duration(waitedSeconds)}` }, `${Math.round(100 * waitedSeconds / coflowSeconds)}%`) : '–'];
   }));

@@ -55,6 +55,7 @@ func (t *Tracker) Record(now coflow.Time, capacity coflow.Bytes, ports [2]wire.P
 		p.Crossed += now.Crossed - r.crossedBefore[side]
 		p.Open = max(p.Open, uint32(len(t.peers[side])))
 		p.Backlogged, p.Waiting, p.ThrottledTo = now.Backlogged, now.Waiting, now.ThrottledTo
+		p.Behind, p.YieldsTo, p.AtCap = now.Behind, now.YieldsTo, now.AtCap
 	}
 	r.Ports[coflow.Ingress].Busy += busy - r.busyBefore
 	return wire.Burst{}, false

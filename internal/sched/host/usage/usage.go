@@ -4,6 +4,7 @@ package usage
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -29,13 +30,23 @@ func NewBook(incarnation uint64) Book {
 
 // AddShare adds to what a tenant has received on this host, and has been entitled to.
 func (b *Book) AddShare(tenant coflow.Tenant, received, entitled coflow.Bytes) {
+	share := b.shareOf(tenant)
+	share.Entitled += entitled
+	share.Received += received
+}
+
+// AddTimeAtCap adds to how long a tenant's cap has bound on this host's ports.
+func (b *Book) AddTimeAtCap(tenant coflow.Tenant, span time.Duration) {
+	b.shareOf(tenant).AtCap += span
+}
+
+func (b *Book) shareOf(tenant coflow.Tenant) *wire.Share {
 	i := slices.IndexFunc(b.shares, func(s wire.Share) bool { return s.Tenant == tenant })
 	if i < 0 {
 		i = len(b.shares)
 		b.shares = append(b.shares, wire.Share{Tenant: tenant})
 	}
-	b.shares[i].Entitled += entitled
-	b.shares[i].Received += received
+	return &b.shares[i]
 }
 
 // Shares returns the totals.
@@ -49,7 +60,7 @@ func (b *Book) TakeShares() (gains []wire.Share) {
 			was = b.toldShares[i]
 		}
 		if now != was {
-			gains = append(gains, wire.Share{Tenant: now.Tenant, Entitled: now.Entitled - was.Entitled, Received: now.Received - was.Received})
+			gains = append(gains, wire.Share{Tenant: now.Tenant, Entitled: now.Entitled - was.Entitled, Received: now.Received - was.Received, AtCap: now.AtCap - was.AtCap})
 		}
 	}
 	b.toldShares = append(b.toldShares[:0], b.shares...)
