@@ -76,6 +76,12 @@ Emulated on real TCP, with arrivals for 20 s, on 32 cores:
 | queues of 2 ms, with 24% and 6% stolen: before; now | 41.0; 7.2 | 236; 73.7 | 25.0; 8.0 | 26.7; 25.0 |
 | queues of 2 ms, plain CUBIC, another seed | 65 | 462 | 22.0 | 24.6 |
 
+## Leases that expired
+
+With too few cores, leases had expired behind such an uplink, and we suspected that its queue dropped the reports. We ran the old code for 64 s with 18 hosts on three busy cores, and listed the sockets that were backing off about every 8 s.
+Four hosts fell to the floor, one lease came 78 s late, and `progress` broke. No connection to a coordinator was ever among those sockets. But links to the four hosts with the most connections were, with shut windows and up to 240 kB unsent, and so were local sockets.
+So those agents had stopped reading, for lack of processor, and the uplink only caused their backlog of connections. That run was not repeated on the new code.
+
 ## What failed
 
 [This patch](a-full-uplink-trials.patch) has the first three, behind variables of the environment.

@@ -21,3 +21,5 @@ For the last four, the highest surviving watermarks add up to the count that was
 
 **The other seeds** were sorted by [a change to the audit](an-outage-took-both-records.patch). It leaves out only the bytes of a flow whose hosts both lost their records after its last byte, and before any leader answered. With it, none of the five records has a breach.
 The promise covers flows "whose agents were in contact with the old leader", and these flows' agents had died before its term. But the change asks less than the present check, so it is not applied, and such seeds go on failing.
+
+**One more, with no outage.** On later code, seed 7610143 lacked one segment of one flow, in a flagged count. It had arrived 52 ms before its receiver rebooted. Its sender's agent froze 117 ms after that, and its host rebooted before it woke. No leader heard agents then. We read that as N32 from the faults' times, and did not print the watermarks.

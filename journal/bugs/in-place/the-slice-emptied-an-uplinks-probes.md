@@ -30,6 +30,6 @@ Never charging them is simpler, and better here. But it broke a seed that is a t
 **Cost.** None was measured. With no leader, probes can take all that the slice is meant to leave.
 
 **Later, on 2027-01-10: they are never charged.** Seed 16101047 in place broke `progress` with a leader. An absent agent's floor had filled the uplink's queue for 140 ms, which slows the probes' bucket eight times. The slice's grants then kept it in debt, and the neighbour's coflows got no probe for over a second.
-With 300 coflows behind 15 Mbps, the longest stall beside a paused or a killed agent was 2.7 and 2.2 s, and is now 0.9 and 0.8. Slowing the probes at most twice did as well, but costs the slice its room. More time for a unit did not help. Seed 3320114 had broken through [another bug](the-rest-of-a-grant-voided-a-unit-probe.md).
+With 300 coflows behind 15 Mbps, the longest stall beside a paused or a killed agent was 2.7 and 2.2 s, and fell to 0.9 and 0.8. Since the floor also keeps to half of the uplink, it is under 0.7 s in nine seeds of `TestACrowdBehindASlowUplinkMovesBesideAnAbsentAgent`. Slowing the probes at most twice did as well, but costs the slice its room. More time for a unit did not help. Seed 3320114 had broken through [another bug](the-rest-of-a-grant-voided-a-unit-probe.md).
 
 **Tests.** `TestTheSlicesGrantsLeaveLittleDebtForAnUplinksProbes` in `gate`, and `TestCoflowsInPlaceMoveBesideAWideSliceOfASlowUplinkWithNoLeader` in `sim`.
