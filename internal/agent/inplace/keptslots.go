@@ -74,6 +74,9 @@ func (k *keptSlots) take(t clamp.Tuple) *clamp.Conn {
 	return conn
 }
 
+// revive watches a kept slot again.
+func (s *Service) revive(conn *clamp.Conn) { s.watch(s.kept.remove(conn.Tuple)).wasKept = true }
+
 // noticeKept follows a change to a slot, which may be a kept one.
 func (s *Service) noticeKept(number uint32) {
 	conn := s.kept.byNumber[number]
@@ -81,7 +84,7 @@ func (s *Service) noticeKept(number uint32) {
 		return
 	}
 	if _, _, isLabelled := conn.NewLabel(); isLabelled {
-		s.watch(s.kept.remove(conn.Tuple)).wasKept = true
+		s.revive(conn)
 	} else if conn.State().Has(endsKeeping) {
 		s.kept.remove(conn.Tuple).Free()
 	}

@@ -39,15 +39,19 @@ func (c *connection) takeLabel(label clamp.Label) {
 
 // adoptLabelled is adopt, but also finds a connection that has had the claim's label, and may have ended since.
 func (s *Service) adoptLabelled(t clamp.Tuple, h header) (*connection, error) {
-	if kept := s.kept.byTuple[t]; kept != nil {
-		s.noticeKept(kept.Value.(*clamp.Conn).Number)
+	if kept := s.kept.byTuple[t]; kept != nil && h.Promised {
+		s.revive(kept.Value.(*clamp.Conn))
 	}
-	if c := s.byTuple[t]; c != nil && h.Promised {
-		if label, _, isNew := c.NewLabel(); isNew && label == h.Label {
-			c.Refresh()
-			return c, nil
-		}
+	c := s.byTuple[t]
+	if c == nil || !h.Promised {
+		return s.adopt(t)
 	}
+	c.Refresh() // This comes first, since a label, its request and the end can all arrive between two instructions.
+	isGone := c.State().Has(clamp.Gone)
+	if label, _, isNew := c.NewLabel(); isNew && label == h.Label || !isGone {
+		return c, nil
+	}
+	c.update()
 	return s.adopt(t)
 }
 
