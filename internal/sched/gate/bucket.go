@@ -15,7 +15,7 @@ type bucket struct {
 	stretch time.Duration
 	// urgentFree is like free, for urgent grants alone, so that skipping the stretch never lets them outrun the port.
 	urgentFree coflow.Time
-	// timerSlack is how late a large coflow's timer is set on a slow port, or on one with lanes. A message or the other
+	// timerSlack is how late a large coflow's timer is set on a slow port, or on a coarse one. A message or the other
 	// port's timer usually wakes the agent meanwhile, which saves a wake-up.
 	timerSlack time.Duration
 }

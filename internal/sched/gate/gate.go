@@ -34,6 +34,8 @@ type Gate struct {
 	windows     windows
 
 	hasHadLanes    bool
+	isCoarse       bool // See followSmallCoflows.
+	fineUntil      coflow.Time
 	largestSegment coflow.Bytes // of any lane so far
 	headroom       headroomUse
 
@@ -96,7 +98,7 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 	}
 }
 
-// sizeFrames fits the frames to the terms, and to whether the port has lanes.
+// sizeFrames fits the frames to the terms, and to whether the port is coarse.
 func (g *Gate) sizeFrames() {
 	t := g.terms
 	// Frames last minFrameTime on a fast port. On a slow one they grow towards efficientFrame, large coflows' the most.
@@ -105,7 +107,7 @@ func (g *Gate) sizeFrames() {
 	g.bucket.stretch = 0
 	if !t.Floor && t.Rules.Urgent(policy.Top) { // The floor is stricter, and some policies know no large coflows.
 		efficient := efficientFrame
-		if g.hasHadLanes {
+		if g.isCoarse {
 			efficient, g.bucket.timerSlack = efficientLaneFrame, minFrameTime
 		}
 		g.bucket.stretch = max(min(t.Capacity.Time(efficient), 5*minFrameTime)-frameTime, 0)
@@ -243,6 +245,9 @@ func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 // account follows a grant, whether the gate or a kernel has made it.
 func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 	g.Granted += n
+	if f.rank.Level == policy.Top {
+		g.fineUntil = now + fineFor
+	}
 	g.aside.paths[f.path].estimate.carried += n
 	f.keepTier(n)
 	g.windows.credit.add(now, n)
@@ -330,6 +335,7 @@ func (g *Gate) charge(f *Flow, n coflow.Bytes) {
 // Tick does what is due, and returns when it next has something to do.
 func (g *Gate) Tick(now coflow.Time) coflow.Time {
 	g.probes.now = now
+	g.followSmallCoflows(now)
 	if now >= g.nextPlan {
 		g.payPlans(now)
 	}

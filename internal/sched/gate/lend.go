@@ -18,11 +18,18 @@ type Follower interface {
 // Follow makes a flow a lane's.
 func (g *Gate) Follow(f *Flow, follower Follower) {
 	f.follower = follower
-	if !g.hasHadLanes {
-		g.hasHadLanes, g.windows.maxOverhead = true, maxLaneOverhead
+	g.hasHadLanes, g.windows.maxOverhead = true, maxLaneOverhead
+	g.refresh(f)
+}
+
+// followSmallCoflows makes a port with lanes coarse while it carries no small coflow. Its large ones then have longer frames and
+// later timers, which halves the agent's wake-ups. Small coflows would wait behind those bursts in the links' queues.
+// See journal/decisions/what-a-grant-costs.md.
+func (g *Gate) followSmallCoflows(now coflow.Time) {
+	if coarse := g.hasHadLanes && now >= g.fineUntil; coarse != g.isCoarse {
+		g.isCoarse = coarse
 		g.sizeFrames()
 	}
-	g.refresh(f)
 }
 
 // tellFollower leaves out probes and the slice, whose ranks end at an offset.

@@ -32,3 +32,21 @@ func TestOverheadBeyondTheHeadroomSlowsLanes(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeLanesHaveLongFramesOnlyWhileNoSmallCoflowComes(t *testing.T) {
+	const capacity = 1000 * coflow.Mbps
+	b := newBench(capacity, false)
+	large := b.add(1, 1, 100*coflow.GB)
+	b.Follow(large, deafFollower{})
+	expect := func(after time.Duration, frame coflow.Bytes) {
+		t.Helper()
+		b.run(after, func(*Flow, coflow.Bytes) {})
+		if got := b.Frame(large); got < frame-1 || got > frame {
+			t.Errorf("at %v the large coflow has frames of %d bytes, and not of %d", b.now, got, frame)
+		}
+	}
+	expect(fineFor+time.Second, efficientLaneFrame)
+	b.Follow(b.add(2, 2, 0), deafFollower{})
+	expect(10*time.Millisecond, capacity.Over(minFrameTime))
+	expect(fineFor+5*time.Second, efficientLaneFrame)
+}

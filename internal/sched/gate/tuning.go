@@ -16,9 +16,10 @@ const (
 	// efficientFrame is what a frame grows towards on a slow port, since an agent that wakes for a few kilobytes spends its
 	// time on waking. A frame grows to twice minFrameTime for a small coflow, and to five times for a large one.
 	efficientFrame = 32 * coflow.KB
-	// efficientLaneFrame replaces that for large coflows on a port that has had lanes. Each of a lane's frames costs both hosts
-	// a call into the kernel and a signal. See journal/decisions/what-a-grant-costs.md.
+	// efficientLaneFrame replaces that for large coflows on a port with lanes, if it has served no small one for fineFor.
+	// Each of a lane's frames costs both hosts a call into the kernel and a signal.
 	efficientLaneFrame = 128 * coflow.KB
+	fineFor            = 2 * time.Second
 	// framesPerTurn is for how many frames a flow keeps its turn among its coflow's flows. Each change of turn costs a
 	// message.
 	framesPerTurn = 8
