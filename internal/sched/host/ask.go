@@ -157,7 +157,11 @@ func (s *sendScheduler) hasRoom(f *gate.Flow) bool {
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
 func (s *sendScheduler) askRoom(class gate.Class, path gate.Path, unbraked bool) coflow.Bytes {
 	g := s.gate
-	room := g.Rate().Over(s.window.allowedFor(class, unbraked, sendWindow+g.Stretch()))
+	window := sendWindow + g.Stretch()
+	if s.lanes.book.open > 0 {
+		window = min(window, laneSendWindow+2*g.Stretch())
+	}
+	room := g.Rate().Over(s.window.allowedFor(class, unbraked, window))
 	for above := range class + 1 {
 		room -= s.committed[above][path]
 	}

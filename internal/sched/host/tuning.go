@@ -24,6 +24,10 @@ const (
 	staleAsk = 1500 * time.Microsecond
 	// creditWindow is how much credit a receiver has out.
 	creditWindow = 4 * time.Millisecond
+	// A lane's credit is never recalled, and lies idle while its sender serves others. So on a host with lanes the receiver has at
+	// least laneCreditWindow out, and the sender commits to only laneSendWindow. See journal/decisions/matching-lanes.md.
+	laneCreditWindow = 6 * time.Millisecond
+	laneSendWindow   = 2 * time.Millisecond
 	// urgentCredit is how much more small coflows may have, so that idle credit never shuts them out.
 	urgentCredit = time.Millisecond
 	// creditHold is how long a sender keeps credit that it cannot use, before it returns that.
