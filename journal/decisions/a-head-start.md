@@ -1,6 +1,6 @@
 # A head start gains too little for the room that it takes
 
-2027-01-10. Status: not adopted. [The patch](a-head-start.patch) measures its upper bound, and keeps no accounts.
+2027-01-10. Status: current. The head start was not adopted. [The patch](a-head-start.patch) measures its upper bound, and keeps no accounts.
 
 ## The problem
 
@@ -26,6 +26,8 @@ The patch gives every claim 32 KB with no credit, no room and no charge. No soun
 | its p99, ms | 18.0; 17.1 | 18.3; 16.8 |
 | one host's part of `crowded`, on two hosts: small p50 | 2.35; 2.04 | 2.34; 2.40 |
 | its small p99 | 7.9; 8.5 | 7.6; 7.9 |
+
+One run on 16 hosts lost a fifth of its time to the hypervisor, and is void.
 
 Every flow of the lone shuffle fits into the head start, and it still gains nothing. Its time goes to the processors: the agents spend about 2 ms on each flow, of which prompting TCP and signalling are a ninth.
 

@@ -1,6 +1,6 @@
 # What a kernel needs to keep a port full while its agent is late
 
-2027-01-10. Status: a design, not built.
+2027-01-10. Status: current. This design is not built.
 
 ## Today
 

@@ -35,5 +35,7 @@ On two seeds that were not used for tuning:
 | before | 18.0; 18.5 | 540; 483 | 5.83; 5.97 |
 | after | 17.6; 18.1 | 475; 427 | 5.43; 5.36 |
 
+On real TCP and a quiet machine there is only one run of each, with seed 7201. The mean CCT fell from 383 ms to 363, and the makespan stayed at 14.2 s. Small p50 fell from 3.7 to 3.5, but **p99 rose from 9.8 to 12.1.** One run cannot tell that from noise. Two further seeds lost over 20% of their time to the hypervisor.
+
 **Cost.** Up to 6 ms of a port may now arrive together, and not 4. `peak`'s small p99 went from 3.34 and 3.02 to 3.43 and 3.24, which rests on a few coflows.
 Ports under about 250 Mbps already had wider windows for their longer frames, and do not change.

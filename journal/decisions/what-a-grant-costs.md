@@ -61,6 +61,15 @@ The last two changes cost small coflows time, since those wait behind longer bur
 
 The small tail matters most, so we chose the last. A port that carries only large coflows keeps the saving. On `crowded` nearly all of it is given back, and **the target of 0.12 cores is missed.** The roofline says that it cannot be met with frames of 0.5 ms while a process is the port's clock.
 
+On the quiet machine, with later changes to claims and to the agents' priority, two seeds each. The first row lost 0.9 and 1.3% of its time to the hypervisor, had `--share-lag 1h`, and is of a slightly later commit.
+
+| | small p50 | small p99 | mean CCT, ms | cores of an agent |
+| --- | --- | --- | --- | --- |
+| coarse on all ports | 4.3; 4.3 | 13.2; 11.7 | 397; 326 | 0.44; 0.43 |
+| coarse only without small coflows | 3.7; 3.6 | 9.8; 10.3 | 383; 322 | 0.52; 0.51 |
+
+With spinning processes on all cores and no priority, the coarse port did better: a small p50 of 4.7 against 5.8, in one run each on 4 hosts. So a port could also turn coarse while its timers are late. That was not built.
+
 ## Wrong guesses
 
 - We expected processor time to fall with the wake-ups. Half as many saved a fifth. The rest is TCP's sending, the emulated network, looks at lanes, and claims.
