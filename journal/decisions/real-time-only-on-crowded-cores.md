@@ -54,4 +54,7 @@ The agent starts in real time. It reads the idle time of the cores that it may u
 
 With that rule the fold had a small p99 of 19, 15 and 11, and the agent was not in real time in any of 140 looks.
 
-**The cost.** When jobs fill all cores at once, the agent follows up to 0.4 s later, or 1 s if it was resting.
+On 16 hosts and a quiet machine of 32 cores, `crowded` had a small p99 of 17 to 20 before, and 11 to 14 after. The slowest shuffles' claims took 3 to 6 units and not 10. Other changes came between those runs.
+With no priority at all and two threads, its mean nearly doubled, which the fold does not show. So the nice value, the slices or the one thread matter there.
+
+**The cost.** A lone shuffle went from 7.5 to 9.0 ms over the same commits. Waking an idle core may be the cause, but that was not traced. When jobs fill all cores at once, the agent follows up to 0.4 s later, or 1 s if it was resting.

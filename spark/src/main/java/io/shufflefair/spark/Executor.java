@@ -61,13 +61,23 @@ final class Executor implements ExecutorPlugin {
     ScheduledClient shuffles = new ScheduledClient(this, settings, internals, blocks, blocks.blockStoreClient());
     connections = shuffles.connections;
     internals.replaceClient(blocks, shuffles);
+    if (!isLocalMode(blocks)) { // There the driver has yet to start the service, and nothing is broadcast.
+      scheduleBroadcasts(internals, blocks);
+    }
+    clock.every(REPORT_MS, this::report);
+  }
+
+  private static boolean isLocalMode(BlockManager blocks) {
+    return blocks.executorId().equals("driver");
+  }
+
+  private void scheduleBroadcasts(Internals internals, BlockManager blocks) {
     try {
       ScheduledClient pieces = new ScheduledClient(this, settings.goingDirect(), internals, blocks, blocks.blockTransferService());
       internals.replaceService(blocks, new Broadcasts(blocks, pieces));
     } catch (NoSuchMethodException e) {
       warnOnce("broadcasts run unscheduled, because this Spark needs " + e.getMessage());
     }
-    clock.every(REPORT_MS, this::report);
   }
 
   private boolean hostEncrypts() {
@@ -80,9 +90,8 @@ final class Executor implements ExecutorPlugin {
 
   /** An executor that others cannot reach would otherwise start well, and stall their fetches. */
   private void checkReachable(BlockManager blocks) throws Failure {
-    boolean localMode = blocks.executorId().equals("driver");
     try {
-      note(agent.greet(localMode ? null : blocks.shuffleServerId()));
+      note(agent.greet(isLocalMode(blocks) ? null : blocks.shuffleServerId()));
     } catch (Failure failure) {
       throw new Failure(failure.reason, failure.getMessage() + remedy(failure.reason));
     }
