@@ -54,7 +54,7 @@ type Settings struct {
 }
 
 // DefaultShareLag leaves shuffles of up to about that length to least attained service. See journal/decisions/weights-that-divide.md.
-const DefaultShareLag = 500 * time.Millisecond
+const DefaultShareLag = time.Second
 
 // Lag is the ShareLag in force.
 func (s Settings) Lag() time.Duration { return cmp.Or(s.ShareLag, DefaultShareLag) }

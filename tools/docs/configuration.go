@@ -42,7 +42,7 @@ var meanings = map[string]string{
 	"settings.policy":    "`default`, or one of the [baselines](../glossary.md#baselines).",
 	"settings.slice":     "The part of every port that is reserved for tenants' shares, from 0.01 to 0.4.",
 	"settings.lease":     "How long a lease is valid, from 1 s to 1 minute.",
-	"settings.share_lag": "How far a tenant may fall behind its weighted share, in time of a port, before its large coflows go first. From 100 ms to 1 hour, or 0 for 500 ms.",
+	"settings.share_lag": "How far a tenant may fall behind its weighted share, in time of a port, before its large coflows go first. From 100 ms to 1 hour, or 0 for 1 s.",
 	"settings.scale":     "Divides the queues' thresholds, for experiments on slow links.",
 
 	"admission":               "These limit the coflows of the whole cluster. [Admission](bounds.md#admission) gives the defaults." + seedsOnly,

@@ -42,7 +42,7 @@ func TestTenantsTermsHoldOnPortsAndUplinks(t *testing.T) {
 					t.Parallel()
 					config := inPlace(6, termsLink, neverEnding(0, 0, 2), other)
 					w := config.Workload
-					config.Transports, w.Tenants[0], w.Until = transports, c.a, 24*time.Second
+					config.Transports, w.Tenants[0], w.Until = transports, c.a, 48*coflow.DefaultShareLag
 					if place != "a port" {
 						w.Racks = workload.Racks{Hosts: 2, Uplink: termsLink}
 					}

@@ -14,7 +14,7 @@ import (
 
 func init() { register("", newSettingsCommand) }
 
-const shareLagUsage = "how far a tenant may fall behind its weighted share before its large coflows go first; 0 for 500ms of a port"
+const shareLagUsage = "how far a tenant may fall behind its weighted share before its large coflows go first; 0 for 1s of a port"
 
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -67,8 +67,8 @@ func TestGiantsDivideAPortByTheirTenantsTerms(t *testing.T) {
 				tenantOf[b.add(e.Tenant, e.Weight, giant)] = e.Tenant
 			}
 		}
-		b.pass(50 * time.Second)
-		for tenant, got := range b.parts(10*time.Second, tenantOf) {
+		b.pass(100 * coflow.DefaultShareLag)
+		for tenant, got := range b.parts(20*coflow.DefaultShareLag, tenantOf) {
 			if want := c.want[tenant]; math.Abs(got-want) > min(0.02, want/10) {
 				t.Errorf("%s: %s has %.3f of the port, want %g", name, c.tenants[tenant].Name, got, want)
 			}

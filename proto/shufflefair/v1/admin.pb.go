@@ -93,7 +93,7 @@ type Settings struct {
 	Lease *durationpb.Duration `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	// enforce, or observe to hold nothing back. An update sets it for every host, also those that had their own.
 	Mode *string `protobuf:"bytes,5,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	// How far a tenant may fall behind its weighted share, in time of a port, before its large coflows go first. 0 for 500 ms.
+	// How far a tenant may fall behind its weighted share, in time of a port, before its large coflows go first. 0 for 1 s.
 	ShareLag      *durationpb.Duration `protobuf:"bytes,6,opt,name=share_lag,json=shareLag,proto3" json:"share_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
