@@ -21,7 +21,7 @@ And each peer kept three times that rate free on its own port, used or not.
 - **A living peer is the clock.** It has a packet pass every 10 ms on each connection that has moved lately.
 - **That peer pays from funds,** for which its gate keeps room, and is charged afterwards. Funds are 1.5 times the last round's payments, and 1 ms of the port.
 - **A sender asks only when its own share is nearly due.** Credit then seldom lies unused.
-- **Caps and uplinks bound the whole floor,** since the kernel knows neither tenants nor racks. It is at most the lowest cap of a tenant with flows there, and half of a declared uplink.
+- **Caps and uplinks bound the whole floor,** since the kernel knows neither tenants nor racks. It is at most the lowest cap of a tenant with flows there, and half of a declared uplink. An estimate of an undeclared one counts too, down to an eighth of the port: without it, a paused agent's floor kept its neighbour's coflows still for 1.06 s (simulated).
 - **One payer.** A gate without a lease grants nothing to a lane until a window after its kernel's last payment (RY3). The simulated case of U31, which one seed in eight had shown, then passed 100.
 
 The roofline is the promise: 20% and 50%.

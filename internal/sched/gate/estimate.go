@@ -55,6 +55,17 @@ func (g *Gate) Estimate(now coflow.Time, path Path) coflow.Rate {
 	return 0
 }
 
+// LowestEstimate is the least Estimate of any path, or the port's capacity.
+func (g *Gate) LowestEstimate(now coflow.Time) coflow.Rate {
+	lowest := g.terms.Capacity
+	for path := range Paths {
+		if estimate := g.Estimate(now, path); estimate > 0 {
+			lowest = min(lowest, estimate)
+		}
+	}
+	return lowest
+}
+
 func (g *Gate) reviewEstimates() {
 	for path := range Paths {
 		e := &g.aside.paths[path].estimate

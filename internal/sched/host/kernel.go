@@ -12,12 +12,13 @@ import (
 // A Kernel is the host's side of the one that holds its lanes. It lends that the ports' room between steps, and keeps room for
 // the floor, which the kernel pays while an agent is absent.
 type Kernel struct {
-	budgets [lane.Stages]lane.Budget
-	funds   [2]floorFund
-	book    *laneBook
-	egress  *sendScheduler
-	ingress *creditScheduler
-	terms   *lease.Terms
+	budgets         [lane.Stages]lane.Budget
+	estimatedUplink coflow.Rate // as of the last FundFloor
+	funds           [2]floorFund
+	book            *laneBook
+	egress          *sendScheduler
+	ingress         *creditScheduler
+	terms           *lease.Terms
 }
 
 // Use names the kernel that holds the host's lanes.

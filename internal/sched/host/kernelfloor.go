@@ -30,12 +30,13 @@ type floorFund struct {
 	demand coflow.Bytes // It rises at once, and falls within a few rounds.
 }
 
-// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the lowest cap and the uplink bound it all.
+// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the lowest cap and the slowest uplink bound it all.
 func (k *Kernel) Floor() lane.Floor {
 	flow, port := gate.FloorLimits(k.terms.Capacity(), k.terms.Rules().Slice)
-	if uplink := k.egress.paths.Uplink.Rate(); uplink > 0 {
-		_, half := gate.FloorLimits(uplink, 0)
-		port = min(port, half)
+	for _, uplink := range []coflow.Rate{k.egress.paths.Uplink.Rate(), k.estimatedUplink} {
+		if _, half := gate.FloorLimits(uplink, 0); uplink > 0 {
+			port = min(port, half)
+		}
 	}
 	port = min(port, k.egress.gate.LowestCap().Over(lane.FloorWindow), k.ingress.gate.LowestCap().Over(lane.FloorWindow))
 	floor := lane.Floor{Flow: flow, Port: port}
@@ -57,7 +58,8 @@ func (k *Kernel) roomForFloor() coflow.Bytes { return k.egress.gate.SpareRoom() 
 // FundFloor charges the gates what the kernel has paid, and renews its funds if any connection is left to the floor. The shell
 // calls it every 10 ms, and before any grant once its agent has been absent.
 func (k *Kernel) FundFloor(now coflow.Time, payer lane.FloorPayer, use lane.FloorUse) {
-	k.funds[coflow.Ingress].credit = min(use.Credit, k.roomForFloor()*3/4) // It may never be used, and must not stop the floor.
+	k.estimatedUplink = max(k.ingress.gate.LowestEstimate(now), k.terms.Capacity()/8) // A slow host can pass for a long queue.
+	k.funds[coflow.Ingress].credit = min(use.Credit, k.roomForFloor()*3/4)            // It may never be used, and must not stop the floor.
 	for side, p := range k.lanePorts() {
 		fund := &k.funds[side]
 		paid := payer.CollectFloor(coflow.Side(side))
