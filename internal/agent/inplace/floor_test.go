@@ -79,8 +79,8 @@ func TestADeadAgentsHostGetsTheFloorOfAnExpiredLease(t *testing.T) {
 				}
 				b.await(500*coflow.KB, streams...)
 				b.awaitRate(0.9*want.part, 1, streams...)
-				if part := rateOf(streams...); part > 1.05*want.part { // A second may begin with bytes that were paid before it.
-					t.Errorf("%d flows got %.3f of the port", want.flows, part)
+				if load := b.loads(time.Second)[1][coflow.Egress]; load > want.part*withSignals {
+					t.Errorf("%d flows took %.3f of the port", want.flows, load)
 				}
 			}
 			b.finish(streams...)
