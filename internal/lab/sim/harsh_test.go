@@ -162,7 +162,7 @@ func TestAWideShareInPlaceWhoseCreditQueues(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
 	t.Run("as drawn", func(t *testing.T) {
-		if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: `promises broken: progress, tenant_share\n`, Parallel: true}) {
+		if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: `promises broken: (progress, )?tenant_share\n`, Parallel: true}) {
 			play(t, harsh(t, InPlace, 3320114))
 		}
 	})
