@@ -47,6 +47,7 @@ A BPF timer cannot send a packet, and a delaying qdisc would change the host's n
 | The gate need keep only the room that it has. | A full port then gave the floor 22% for 50% (simulated). It keeps what is wanted. |
 | Funds for 15 ms cover a round. | With 300 connections a round took 15 ms, and funds stopped growing: 44 to 85% of the floor. They now follow rounds, and not time. |
 | A lane can wait for 5 ms of its share. | That was more than the first funds, so it never started. Funds are paid out by the segment. |
+| A port can keep room for every open window. | 45 idle connections without signals then took a tenth of the floor. It keeps at most a tenth of the port for those, so a larger crowd that starts at once can exceed it for a moment. |
 | Asks can be free, as before. | Credit waited for its sender's turn, and filled half of the receiver's window. |
 
 ## The off switch

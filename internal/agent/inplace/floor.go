@@ -27,11 +27,20 @@ const (
 	busyPerSweep = 64
 )
 
+// A floorCredit is what senders have yet to use, and no flow counts. Where no signals pass, every window stands a little open
+// unasked, also an idle connection's. That is seldom used at once, so a port keeps room for only a part of its floor.
+type floorCredit [2]coflow.Bytes
+
+const (
+	asked, unasked = 0, 1
+	mostUnasked    = 5 // one part in so many
+)
+
 // A floorState is that of a connection whose other agent is absent.
 type floorState struct {
 	sent, received clamp.Seq // at the last visit
 	movedAt        coflow.Time
-	credit         coflow.Bytes // This is its part of the service's floorUse.
+	credit         floorCredit
 	isBusy         bool
 	advertised     clamp.Seq // The peer has been told of this limit.
 	peersMode      coflow.Mode
@@ -52,6 +61,7 @@ func (s *Service) renewHeartbeat() {
 
 func (s *Service) fundFloor() {
 	s.floorUse.Connections = s.stats.AtFloor
+	s.floorUse.Credit = s.floorCredit[asked] + min(s.floorCredit[unasked], s.floor.Port/mostUnasked)
 	s.locked.Core().Kernel.FundFloor(s.locked.Now(), s.kernel, s.floorUse)
 	s.floorUse.Moved = [2]coflow.Bytes{}
 }
@@ -122,8 +132,18 @@ func (c *connection) noteFloorUse(st clamp.State) {
 			credit = 0
 		}
 	}
-	use.Credit += coflow.Bytes(credit) - f.credit
-	f.credit = coflow.Bytes(credit)
+	if c.InBand() {
+		c.setFloorCredit(floorCredit{asked: coflow.Bytes(credit)})
+	} else {
+		c.setFloorCredit(floorCredit{unasked: coflow.Bytes(credit)})
+	}
+}
+
+func (c *connection) setFloorCredit(credit floorCredit) {
+	for kind, n := range credit {
+		c.service.floorCredit[kind] += n - c.floor.credit[kind]
+	}
+	c.floor.credit = credit
 }
 
 func (c *connection) driveFloor(st clamp.State) {
@@ -177,7 +197,7 @@ func (c *connection) leaveFloor() {
 		c.letGo(false)
 		c.setBusy(false)
 		c.TellPeer(0)
-		c.service.floorUse.Credit -= c.floor.credit
+		c.setFloorCredit(floorCredit{})
 		c.floor = nil
 		c.LeaveToFloor(0)
 		c.service.stats.AtFloor--

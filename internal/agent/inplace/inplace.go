@@ -104,6 +104,7 @@ type Service struct {
 	unclaimedState
 	billing         billing
 	floor           lane.Floor
+	floorCredit     floorCredit
 	floorUse        lane.FloorUse
 	busyAtFloor     int // So many of the connections at the floor have moved lately.
 	knocks          map[coflow.Host]knock
