@@ -392,6 +392,8 @@ func TestStageHeldInTheSlice(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version string) {
 		settings := coflow.DefaultSettings()
 		settings.Scale = 1e6 // everything falls to the lowest queue at once, where the older coflow goes first
+		// Otherwise the tenants' weights would give the stage half of the port.
+		settings.ShareLag = time.Hour
 		// Only the shuffle service hangs up on clients that look idle. It binds every address, so it gets a namespace.
 		service := Conf{"spark.shuffle.service.enabled": "true"}.with(secured)
 		o := cluster.Options{Hosts: 3, Capacity: capacity, Settings: settings}
