@@ -37,7 +37,7 @@ Simulated in place at scale 250, with one seed. Shares are percent of a port, wh
 
 Real processes on a busy machine, at 500 ms, gave 9.4:84.6 for the first row and 62.6:29.7 for the third.
 
-**The default is 1 s.** On real processes that lacked processor time, 500 ms raised the mean completion time of `crowded` by 9 to 20% in three seeds. That has not been measured again with 1 s. The price is that a share over 24 s can be 6 points off.
+**The default is 1 s.** On real processes that lacked processor time, 500 ms raised the mean completion time of `crowded` by 9 to 20% in three seeds. On `peak`, with one seed, real processes gave a mean completion time of 1,115 ms with 1 h, 1,213 with 1 s and 1,306 with 500 ms, and a small p99 of 5.3, 4.8 and 6.7. So weights still cost about 9% of the mean there. The price of the longer lag is that a share over 24 s can be 6 points off.
 
 ## Open
 
