@@ -60,7 +60,10 @@ The last two apply only if the release precedes the last byte's reading. The ben
 | `crowded`: small p99 | 22.9; 16.6; 19.1 | 19.9; 17.6; 17.2 | |
 | small p95 | 17.8; 13.5; 14.1 | 15.4; 12.1; 12.7 | |
 | cores of one agent | 0.51; 0.45; 0.46 | 0.52; 0.44; 0.46 | |
-| the lone shuffle's messages | 176 | 182 | 130, on five shared cores |
+| the lone shuffle's messages | 176 | 182 | 112 |
+| `crowded`: messages for a coflow | 345; 322; 328 | 357; 327; 337 | 244; 229, with other changes |
+
+The lone shuffle's mean rose from 7.5 ms to between 7.7 and 9.0 over the commits that include the last column. We did not time that column by itself, so it may have a part in that.
 
 **Early answers gained only a tenth by themselves.** Taking one step for all that is ready had just removed half of the claims' wait, and most of the rest was [the job's wait for its core](real-time-only-on-crowded-cores.md).
 
@@ -98,4 +101,4 @@ Its profile is flat. A quarter is the packets that the agent makes, with the emu
 - We expected silence to show a paused agent. But nobody awaits the answer to a flow's opening, so the first version stalled for good. A promised claim is now overdue after 100 ms, as an unclaimed one is.
 - A connection can do all its work at the floor, and close, before the other agent hears of its claim. That agent then found no socket, and the coflow lacked its bytes. A slot with a new label now outlives its socket.
 - We thought that one promise at a time was enough. But after a restart flows reopen in any order, and a later claim that waited took the promised one's label. Its coflow then lacked the answer. A test with six busy connections and eight faults found that in five of six runs. No claim now opens a flow before an earlier promise is taken up.
-- With the race detector on crowded cores, the same test then failed in 3 runs of 18. We did not trace those, but read that the return of credit went by the core's last look, and the kernel may have asked for more since. With a fresh look, 1 of 40 failed, for another cause: an empty unclaimed claim had begun beyond the label, and pushed the promised one's start along. Then 1 of 38 failed because a label, its request and the connection's end had all come between the agent's look for a label and its look at the socket. It now looks in the other order.
+- With the race detector on crowded cores, the same test then failed in 3 runs of 18. We did not trace those, but read that the return of credit went by the core's last look, and the kernel may have asked for more since. With a fresh look, 1 of 40 failed, for another cause: an empty unclaimed claim had begun beyond the label, and pushed the promised one's start along. Then 1 of 38 failed because a label, its request and the connection's end had all come between the agent's look for a label and its look at the socket. It now looks in the other order, and 80 of 80 runs passed.
