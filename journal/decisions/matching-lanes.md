@@ -37,5 +37,7 @@ On two seeds that were not used for tuning:
 
 On real TCP and a quiet machine there is only one run of each, with seed 7201. The mean CCT fell from 383 ms to 363, and the makespan stayed at 14.2 s. Small p50 fell from 3.7 to 3.5, but **p99 rose from 9.8 to 12.1.** One run cannot tell that from noise. Two further seeds lost over 20% of their time to the hypervisor.
 
+A later quiet run, of seed 7203, had a small p99 of 8.9 and a mean of 297 ms. One of `peak` had 4.0, against 4.8 to 6.7 in three runs with coarse frames and the old windows. Neither has a run with short frames alone beside it.
+
 **Cost.** Up to 6 ms of a port may now arrive together, and not 4. `peak`'s small p99 went from 3.34 and 3.02 to 3.43 and 3.24, which rests on a few coflows.
 Ports under about 250 Mbps already had wider windows for their longer frames, and do not change.
