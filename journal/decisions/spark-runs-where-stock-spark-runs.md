@@ -43,6 +43,6 @@ In a trial of several teams, 42% of an interactive team's bytes passed no gate, 
 | **A piece of 256 KB or more joins its stage's coflow.** | Chosen. It costs a question to the driver for each piece, since Spark does not pass the size on. |
 
 The first copy comes from the driver, whose block manager has read its port before any plugin starts. The plugin moves it into the listed range, unless the user has chosen a port or the range is narrow.
-A piece never waits for an agent, since a driver may be outside the cluster. In local mode the service stays Spark's: a first version replaced it before it had started, and then no shuffle's connection could be opened.
+A piece never waits for an agent, since a driver may be outside the cluster. It first waited for admission like a shuffle. A second reader saw that it does so under Spark's lock on the broadcast, which an admitted stage may need, so now it waits 2 s for each stage. In local mode the service stays Spark's: a first version replaced it before it had started, and then no shuffle's connection could be opened.
 
 **Not measured:** whether queries gain. That trial needs more cores than we had. The rows that a driver collects for a broadcast still pass no gate.

@@ -27,6 +27,11 @@ final class Fetch {
       return Long.MIN_VALUE;
     }
 
+    /** Returns for how long the stage has asked for a ticket in vain. */
+    default long ticketlessMs() {
+      return 0;
+    }
+
     void direct(String[] ids, BlockFetchingListener outcome);
 
     /** Is called for each block that tunnelled has brought and Spark is given. */
@@ -167,7 +172,8 @@ final class Fetch {
       giveUp(failure);
     } else if (reason == Reason.PEER_UNREACHABLE && route.executorIsDead()) {
       giveUp(dead());
-    } else if (reason.remedy == Remedy.RETRY) {
+    } else if (reason.remedy == Remedy.RETRY
+        && (settings.awaitsAdmission || Math.max(waitedMs, route.ticketlessMs()) < QUIET_MS)) {
       retry(failure);
     } else if (reason.remedy == Remedy.NONE || settings.whenUnavailable == WhenUnavailable.FAIL) {
       cancel(failure);

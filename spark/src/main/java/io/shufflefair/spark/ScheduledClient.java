@@ -115,6 +115,11 @@ final class ScheduledClient extends BlockStoreClient {
     }
 
     @Override
+    public long ticketlessMs() {
+      return stage == null ? 0 : stage.ticketlessMs();
+    }
+
+    @Override
     public void direct(String[] ids, BlockFetchingListener outcome) {
       stock.fetchBlocks(host, port, executorId, ids, outcome, files);
     }

@@ -32,11 +32,13 @@ final class Settings {
   final String agent;
   final WhenUnavailable whenUnavailable;
   final long maxWaitMs;
+  final boolean awaitsAdmission; // however long that takes
 
   Settings(SparkConf conf) {
     // The environment comes first because it can differ from host to host.
     String fromHost = System.getenv("SHUFFLEFAIR_TUNNEL_API");
     agent = fromHost != null ? fromHost : conf.get(AGENT, "127.0.0.1:7404");
+    awaitsAdmission = true;
     maxWaitMs = conf.getTimeAsMs(MAX_WAIT, "10min");
     // "direct" lets queries go on past a dead agent: they took 0.41 to 0.47 s. It is off because
     // those bytes pass no gate, and so are outside the promise on port capacity. Turn it on where a
@@ -60,10 +62,11 @@ final class Settings {
   private Settings(Settings usual) {
     agent = usual.agent;
     maxWaitMs = usual.maxWaitMs;
+    awaitsAdmission = false;
     whenUnavailable = WhenUnavailable.DIRECT;
   }
 
-  /** Returns these settings for fetches that never wait for an agent. */
+  /** Returns these settings for fetches that never wait for an agent, and only briefly for a coflow. */
   Settings goingDirect() {
     return new Settings(this);
   }

@@ -21,6 +21,7 @@ final class Stage {
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private volatile long busyAt = Clock.ms();
   private volatile long fetchedAt = Clock.ms();
+  private volatile long ticketlessSince = Long.MAX_VALUE;
   private CompletableFuture<Ticket> ticket;
   private String refused;
   private final List<String> borrowed = new ArrayList<>(); // one ticket for each of the driver's answers
@@ -106,12 +107,20 @@ final class Stage {
     executor.clock.execute(
         () -> {
           try {
-            answer.complete(borrow(Driver.TICKET, stale));
+            Ticket given = borrow(Driver.TICKET, stale);
+            ticketlessSince = Long.MAX_VALUE;
+            answer.complete(given);
           } catch (Failure | RuntimeException failure) {
+            ticketlessSince = Math.min(ticketlessSince, Clock.ms());
             answer.completeExceptionally(failure);
           }
         });
     return answer;
+  }
+
+  long ticketlessMs() {
+    long now = Clock.ms();
+    return now - Math.min(ticketlessSince, now);
   }
 
   private Ticket borrow(String verb, String stale) throws Failure {

@@ -32,6 +32,7 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   private boolean dead;
   private boolean gone;
   private boolean abandoned;
+  private long ticketlessMs;
 
   @Test
   void reissuesOnlyWhatIsMissingAndDeliversEachBlockOnce() {
@@ -110,6 +111,27 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
     assertHeard("");
     assertNull(askedDirectly);
     assertTrue(metrics.waitMs(Reason.NO_COORDINATOR).getCount() > 3_590_000);
+  }
+
+  /** Its task holds a lock that an admitted stage may need. */
+  @Test
+  void aBroadcastWaitsOnlyBrieflyForAdmission() {
+    for (long alreadyMs : new long[] {0, 2_000}) {
+      now = 0;
+      askedDirectly = null;
+      ticketlessMs = alreadyMs;
+      Settings settings = new Settings(new SparkConf()).goingDirect();
+      new Fetch(this, settings, metrics, new String[] {"a"}, this).start();
+      while (askedDirectly == null && now < 3_600_000) {
+        breakTunnel(Reason.NOT_ADMITTED);
+      }
+      assertEquals(2, (now + alreadyMs) / 1_000);
+    }
+  }
+
+  @Override
+  public long ticketlessMs() {
+    return ticketlessMs;
   }
 
   @Test
