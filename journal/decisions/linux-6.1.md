@@ -33,4 +33,6 @@ package `clamp` cannot tell the two apart. Writing the table replaces a predeces
 ## Checks
 
 `test/kernels/run` boots Debian's 6.1 and 6.12 under QEMU. Each loads the programs, attaches them, paces a claimed connection over IPv4 and IPv6 and one between pods, and removes them.
-That takes about two minutes. Package `packethook` tests `tc` on newer kernels too.
+That takes about two minutes. One boot in four crashed in `getrandom`, on a breakpoint that the kernel had already removed from its own code: QEMU's second processor had missed that.
+With one processor the tests took twice as long, and one ran out of time. So the machines have `rdrand`, and one that crashes in just that way boots once more.
+Package `packethook` tests `tc` on newer kernels too.
