@@ -53,6 +53,7 @@ A BPF timer cannot send a packet, and a delaying qdisc would change the host's n
 ## The off switch
 
 The dead host's kernel cannot hear the leader, but hears its peers' signals. A peer with a lease sets one of two flags, from the mode that the directory gives that host.
+A second reader found that the flags outlived the peer's own agent, and could then undo a later change for ever. They now end with its heartbeat.
 The kernel applies the last flag to all its connections, new ones too. Signals bear a key that only the two agents know.
 It cannot reach a host that had no scheduled connection when its agent died, or whose last one has closed. A flag in the SYN-ACK could, at the cost of an option in every handshake of a cluster that observes.
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,8 +58,8 @@ func (b *testbed) expectPayloadUnder(most float64, span time.Duration, pairs []p
 		}
 	}
 	b.Logf("the clients sent %.0f%% of a port in the busiest 100 ms", 100*peak)
-	if peak > most {
-		b.Errorf("that is over %.0f%%", 100*most)
+	if peak > most || peak == 0 {
+		b.Errorf("that is nothing, or over %.0f%%", 100*most)
 	}
 }
 
@@ -128,7 +129,11 @@ func TestConnectionsThatStartWithNoAgentKeepToTheFloorAndSurvive(t *testing.T) {
 	}
 	restarts := []func(){b.inject(fault.KillAgent, 0), b.inject(fault.KillAgent, 1)}
 	const standing = 0.025 // The agents had granted so much in advance.
+	const ungranted = 0.25 // The signals and repeats of a thousand connections that wait have taken up to 0.18 of the port.
+	var link sync.WaitGroup
+	link.Go(func() { b.expectPeakUnder(floorOfPort+floorBucket+ungranted, 4*time.Second, nil, 0) })
 	b.expectPayloadUnder(floorOfPort+floorBucket+standing, 4*time.Second, pairs, size)
+	link.Wait()
 	for _, restart := range restarts {
 		restart()
 	}

@@ -115,6 +115,22 @@ func TestTheOffSwitchReachesAHostWhoseAgentIsDead(t *testing.T) {
 	}
 }
 
+func TestADeadPeerNoLongerTellsAHostItsMode(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, intercepting(3))
+	doomed, lasting := b.connect(0, 1), b.connect(2, 1)
+	b.transfer(lasting.server, lasting.client, 1)
+	s := flood(doomed.client, doomed.server)
+	b.await(100*coflow.KB, s)
+	b.inject(fault.KillAgent, 1)
+	b.setMode(coflow.Observe)
+	b.awaitRate(2*floorOfFlow, 1e6, s)
+	b.inject(fault.KillAgent, 0)
+	b.setMode(coflow.Enforce)
+	b.awaitRate(0.01, floorOfFlow*1.05, s)
+	b.expectLoadsUnder(floorOfFlow * withSignals)
+}
+
 func TestAHostThatEnforcesAmongObservingPeersKeepsToTheFloorWithoutItsAgent(t *testing.T) {
 	testenv.Long(t)
 	settings := coflow.DefaultSettings()

@@ -28,6 +28,9 @@ static __always_inline __u32 owner_of(struct lanes *l, __u32 ready)
 
 static __always_inline void compose(struct lanes *l, struct signal *s, __u32 flags)
 {
+	struct agent *agent = l->peers_mode ? find_agent() : NULL;
+	if (agent && bpf_ktime_get_ns() <= agent->expires) // An absent agent's word on the mode may be out of date.
+		flags |= l->peers_mode;
 	// Whoever begins an epoch lowers the limit first, so the two are read in the other order.
 	__u16 want_epoch = epoch_of(FRESH(l->credit)), credit_epoch = epoch_of(FRESH(l->their_want));
 	__u64 gossip = FRESH(l->gossip);
@@ -37,7 +40,7 @@ static __always_inline void compose(struct lanes *l, struct signal *s, __u32 fla
 		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
 		.ready = bpf_htonl(ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
 		.want_epoch = bpf_htons(want_epoch), .credit_epoch = bpf_htons(credit_epoch),
-		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(l->peers_mode | flags),
+		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(flags),
 		.gossip = {bpf_htonl(gossip >> 32), bpf_htonl(gossip)}, .owner = bpf_htonl(owner_of(l, ready)),
 	};
 }
