@@ -74,3 +74,13 @@ A firewall that rejects the probe port makes a dead agent's host look removed. I
 
 In the trial, the fetch on two connections had 36 of 100 Mbps with the agent stopped, and 99 after the off switch or the removal.
 The tests are in `floor_test.go` of package `inplace`. The simulator's audit checks each grant of the floor.
+
+Four seeds of `torture --scale 250 --transports in-place` had broken `floor` or `port_capacity` under the old floor. No fresh batch was run.
+
+| seed | now |
+| --- | --- |
+| 1586005, 7610131 | They pass. |
+| 610108 | It is worse. A paused agent's kernel pays by a capacity that has since been lowered (G35), which now breaks `port_capacity` too, at 2.07. |
+| 1610117 | With a slice of 1% and thousands of coflows, senders release 1.15 of a port once. That was not traced. It was 1.58, with stalls of 2 s, before unused credit came off the floor and a new flow returned the floor's asks. |
+
+With no agent at either end, 1,000 waiting connections sent 52% of a port in the busiest 100 ms. The link carried 57 to 70% with their signals and repeats, which take no grant.
