@@ -260,3 +260,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [Endings and counts, checked from outside](measurements/the-five-rules-from-outside.md)
 - 2027-01-10 [Ten seeds that missed a share, a floor or progress](measurements/ten-seeds-traced.md)
 - 2027-01-10 [A last reading of the mends](measurements/a-last-reading-of-the-mends.md)
+- 2027-01-10 [A second reading of early answers, the floor and the connectors](measurements/a-second-reading-of-early-answers-and-the-floor.md)

@@ -254,6 +254,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A second SYN-ACK raced the handshake (RF3)](in-place/a-second-syn-ack-raced-the-handshake.md)
 - 2027-01-09 [Idle connections keep their parts of the floor (RF5)](in-place/idle-connections-keep-the-floor.md)
 - 2027-01-10 [Without a living agent, the floor has no clock (KN1)](../decisions/a-dead-agent-is-an-expired-lease.md#the-rule)
+- 2027-01-10 [A late refusal does not reach the server (LR1)](../measurements/a-second-reading-of-early-answers-and-the-floor.md#a-late-refusal-does-not-reach-the-server-lr1)
 - 2027-01-09 [Multipath clients run free, and hung when made to fall back (U25, RF4)](in-place/multipath-clients-ran-free.md)
 - 2027-01-09 [Lost SYN-ACKs freed a connection (GC2)](in-place/lost-syn-acks-freed-a-connection.md)
 - 2027-01-09 [A long load of the programs failed claims (U17)](in-place/a-long-load-failed-claims.md)

@@ -102,6 +102,12 @@ func (b *testbed) expectEndedWhenBothHostsTrade(earlier pair) {
 // encrypt restarts a host's agent with encrypt_payload.
 func (b *testbed) encrypt(host int, keepInPlace bool) *config.Cluster {
 	restart := b.inject(fault.KillAgent, host)
+	defer restart()
+	return b.setEncryption(host, keepInPlace)
+}
+
+// setEncryption is for the host's next agent.
+func (b *testbed) setEncryption(host int, keepInPlace bool) *config.Cluster {
 	path := filepath.Join(b.Layout.Host(cluster.HostName(host)), config.FileName)
 	settings := must(config.Read(path))
 	settings.EncryptPayload = true
@@ -109,7 +115,6 @@ func (b *testbed) encrypt(host int, keepInPlace bool) *config.Cluster {
 		settings.InPlace.Interfaces, settings.InPlace.Pods = nil, ""
 	}
 	b.check(settings.Write(path))
-	restart()
 	return settings
 }
 

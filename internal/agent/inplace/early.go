@@ -170,11 +170,12 @@ func (cl *claim) checkPromise(now coflow.Time) {
 
 // noteRefusal takes the reason for which a claim is aborted that the other host has not taken up. A promised one resets its
 // connection, unless the other host no longer schedules the port or stays away. It then fares like that host's older claims.
+// No byte that still waits may escape to a host that encrypts, even if the claim has been released.
 func (cl *claim) noteRefusal(why error) {
 	c := cl.conn
 	c.service.welcomes.refusedAt[cl.Peer] = c.service.locked.Now()
 	escapes := errors.Is(why, ErrUnavailable) || errors.Is(why, ErrPort) || errors.Is(why, host.ErrPeerLost) && c.InBand()
-	if cl.isOnlyPromised() && !escapes && !c.State().Has(clamp.Gone) {
+	if cl.isOnlyPromised() && (!escapes || errors.Is(why, errEncrypts)) && !c.State().Has(clamp.Gone) {
 		c.mustReset = true
 	}
 }

@@ -345,3 +345,53 @@ func (b *testbed) claimThroughFaults() {
 	}
 	b.expectNothingLeft()
 }
+
+// promiseUploadAndEncrypt has a new connection's claim released while its bytes wait. The server's next agent has encrypt_payload.
+func (b *testbed) promiseUploadAndEncrypt(keepInPlace bool) pair {
+	cf, pool, p := b.register(), b.openPool(), b.connect(0, 1)
+	b.check(p.server.SetKeepAlive(false))
+	pool.order(tunnel.OpClaim, b.connect(0, 1), cf)
+	resume := b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, cf)
+	must(p.client.Write([]byte("secret")))
+	pool.order(tunnel.OpRelease, p, client.Coflow{})
+	restart := b.inject(fault.KillAgent, 1)
+	resume()
+	b.setEncryption(1, keepInPlace)
+	restart()
+	return p
+}
+
+func TestAPromisedUploadNeverLeavesForAHostThatHasComeToEncrypt(t *testing.T) {
+	for name, keepInPlace := range map[string]bool{"in place too": true, "in place no more": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			p := b.promiseUploadAndEncrypt(keepInPlace)
+			read := make(chan int64)
+			go func() {
+				n, _ := io.CopyN(io.Discard, p.server, 1)
+				p.server.CloseWrite()
+				read <- n
+			}()
+			b.expectEndedForEncryption(p)
+			p.server.CloseRead() // Its read still gets what has arrived.
+			if <-read > 0 {
+				t.Error("the server has read clear text")
+			}
+		})
+	}
+}
+
+// LR1. The client's agent resets only its own end, and the server's has never had the connection.
+func TestALateRefusalResetsTheServerToo(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LR1", Symptom: "i/o timeout, want a reset", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	p := b.promiseUploadAndEncrypt(true)
+	b.expectEndedForEncryption(p)
+	p.server.SetReadDeadline(time.Now().Add(2 * time.Second))
+	if _, err := p.server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the server's read returned %v, want a reset", err)
+	}
+}
