@@ -32,10 +32,12 @@ func toHostZero(senders int, link coflow.Rate, length time.Duration) workload.Co
 
 // The senders' agents all stop for so long that their credit expires, and all come back together.
 func TestManySendersInPlaceWhoseCreditHasExpired(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	const senders, link = 1500, 25_000 * coflow.Mbps
 	for _, length := range []time.Duration{60 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(length.String(), func(t *testing.T) {
+			t.Parallel()
 			c := inPlace(1+senders, link, toHostZero(senders, link, length+2*time.Second))
 			for sender := range senders {
 				c.Faults = append(c.Faults, fault.Fault{Kind: fault.PauseAgent, Target: 1 + sender, Start: time.Second, Length: length})
@@ -46,6 +48,7 @@ func TestManySendersInPlaceWhoseCreditHasExpired(t *testing.T) {
 }
 
 func TestManyStarvedCoflowsInPlaceOnASlowPort(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, starved := range []int{100, 1000} {
 		for _, slice := range []float64{0.1, 0.4} {
@@ -67,6 +70,7 @@ func TestManyStarvedCoflowsInPlaceOnASlowPort(t *testing.T) {
 }
 
 func TestTheWidestSliceInPlace(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	for _, faults := range []string{"", "kill-coordinators@3s+70s"} {
 		t.Run(faults, func(t *testing.T) {
@@ -83,6 +87,7 @@ func TestTheWidestSliceInPlace(t *testing.T) {
 
 // On these ports a segment is larger than a frame, and on the slowest it is more than a flow may have in 100 ms.
 func TestOneFlowInPlaceKeepsToTheFloorOfASlowPort(t *testing.T) {
+	t.Parallel()
 	for _, link := range []coflow.Rate{2.5, 4, 10, 25, 40} {
 		for _, slice := range []float64{0.01, 0.1, 0.23} {
 			t.Run(fmt.Sprint(link*coflow.Mbps, slice), func(t *testing.T) {
@@ -101,6 +106,7 @@ func TestOneFlowInPlaceKeepsToTheFloorOfASlowPort(t *testing.T) {
 // Each connection's floor is far less than a segment, so they draw lots for whole ones, and several can win together.
 // By the time that their sender's agent is back, many hold credit.
 func TestACrowdAtTheKernelsFloorKeepsToAFullPort(t *testing.T) {
+	t.Parallel()
 	const connections = 100
 	crowd := workload.Coflow{ID: "crowd", Tenant: 1, Flows: slices.Repeat([]workload.Flow{{Src: 9, Bytes: 10 * coflow.KB}}, connections)}
 	for _, link := range []coflow.Rate{2 * coflow.Mbps, 4 * coflow.Mbps} {
@@ -136,6 +142,7 @@ func crowdBesideASlice(link coflow.Rate, width int) Config {
 
 // A segment a second for each coflow takes 29% of the port, or 145% of the slower one.
 func TestEachCoflowOfACrowdMovesBesideASlice(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	outage := []fault.Fault{{Kind: fault.KillCoordinators, Start: 5 * time.Second, Length: 8 * time.Second}}
 	ports := map[string]struct {
@@ -188,6 +195,7 @@ func TestACrowdThatNoOrderCanServeTakesTurnsAndHarmsNobodyElse(t *testing.T) {
 
 // The kernel goes on paying its floor for a moment after the gate has taken a connection back.
 func TestAFlowInPlaceKeepsToTheFloorWhenAnAgentIsBack(t *testing.T) {
+	t.Parallel()
 	for _, connections := range []int{1, 2, 6} {
 		t.Run(fmt.Sprint(connections), func(t *testing.T) {
 			t.Parallel()

@@ -95,6 +95,7 @@ func TestHarshRunsThatOnceFailed(t *testing.T) {
 }
 
 func TestHarshRuns(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarsh(t, 0, 1, 2)
 }
@@ -107,12 +108,14 @@ func TestHarshRunsWithExtras(t *testing.T) {
 
 // The seed has racks of three hosts behind uplinks of 15 and 30% of one port, and a slice of 40%.
 func TestTheShareOfAnUplinkThatIsFarSlowerThanAPort(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarsh(t, 2100033)
 }
 
 // In the first, agents restart with no leader to tell them of their uplinks. In the second, hundreds of flows have a doubtful peer.
 func TestHarshRunsInRacksThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	testenv.Long(t)
 	playHarsh(t, 2000010, 5100029)
 }

@@ -7,6 +7,7 @@ import (
 )
 
 func TestBothTransportsGiveOneResultOnAnyThreads(t *testing.T) {
+	t.Parallel()
 	c := scenario(t, "peak", 6, 2*time.Second, 1, "")
 	c.Workload.ScaleDown(250)
 	streams := play(t, c)

@@ -73,13 +73,16 @@ func TestASlowPortInPlaceKeepsToTheFloorWhenItsLinksBreak(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
 	for seed := range uint64(100) {
-		c := inPlace(4, 10*coflow.Mbps, crowdToHostZero(18, 3, 500*coflow.KB)...)
-		c.Seed, c.Threads = seed, 1
-		c.Faults = []fault.Fault{
-			{Kind: fault.KillCoordinators, Start: time.Second, Length: 8 * time.Second},
-			{Kind: fault.BreakLinks, Start: 4 * time.Second, Length: 47 * ms},
-		}
-		play(t, c)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := inPlace(4, 10*coflow.Mbps, crowdToHostZero(18, 3, 500*coflow.KB)...)
+			c.Seed, c.Threads = seed, 1
+			c.Faults = []fault.Fault{
+				{Kind: fault.KillCoordinators, Start: time.Second, Length: 8 * time.Second},
+				{Kind: fault.BreakLinks, Start: 4 * time.Second, Length: 47 * ms},
+			}
+			play(t, c)
+		})
 	}
 }
 

@@ -23,6 +23,7 @@ func TestAnOutsiderKeepsTheQueueBetweenItsDecreaseAndFull(t *testing.T) {
 }
 
 func TestAnOutsiderSlowsOnlyWhatSharesItsLink(t *testing.T) {
+	t.Parallel()
 	beside := func(hosts ...coflow.Host) float64 {
 		c := scenario(t, "lone", 4, 200*time.Millisecond, 1, "")
 		c.Workload.ScaleDown(125)

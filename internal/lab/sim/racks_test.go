@@ -31,6 +31,7 @@ func across(class string, at time.Duration, first, hosts coflow.Host, takes time
 }
 
 func TestAnUplinkIsFilledAndNotExceeded(t *testing.T) {
+	t.Parallel()
 	for _, transports := range []Transports{Streams, InPlace} {
 		for halvings, want := range []float64{2000, 4000} {
 			c := inTwoRacks(transports, across("large", 0, 0, 8, 2*time.Second))
@@ -43,6 +44,7 @@ func TestAnUplinkIsFilledAndNotExceeded(t *testing.T) {
 }
 
 func TestRacksGiveOneResultOnAnyThreads(t *testing.T) {
+	t.Parallel()
 	c := scenario(t, "racks", 8, 2*time.Second, 1, "halve-uplink@500ms+1s")
 	c.Workload.ScaleDown(250)
 	c.Chaos, c.Transports = true, BothTransports
@@ -63,6 +65,7 @@ func inEveryWay(t *testing.T, test func(t *testing.T, play func(...workload.Cofl
 }
 
 func TestASmallerCoflowGoesFirstOnAFullUplink(t *testing.T) {
+	t.Parallel()
 	inEveryWay(t, func(t *testing.T, play func(...workload.Coflow) *report.Report) {
 		// They share no host, and would get a sixth and a third of the uplink if it were shared by flow.
 		small, medium := across("small", 5*time.Second, 6, 1, 20*time.Millisecond), across("medium", 6*time.Second, 6, 2, 300*time.Millisecond)
@@ -74,6 +77,7 @@ func TestASmallerCoflowGoesFirstOnAFullUplink(t *testing.T) {
 }
 
 func TestACongestedPathSlowsNoOther(t *testing.T) {
+	t.Parallel()
 	inEveryWay(t, func(t *testing.T, play func(...workload.Coflow) *report.Report) {
 		within := func(class string, src, dst coflow.Host) workload.Coflow {
 			return workload.Coflow{ID: class, Class: class, Flows: []workload.Flow{{Src: src, Dst: dst, Bytes: rackLink.Over(2 * time.Second)}}}

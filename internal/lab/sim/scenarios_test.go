@@ -71,9 +71,21 @@ func TestSmallShufflesPassLargeOnesOnHostsThatAreSlowerThanTheirPorts(t *testing
 	testenv.Long(t)
 	t.Parallel()
 	const seeds = 64
+	var p99s [seeds]float64
+	t.Run("play", func(t *testing.T) {
+		for seed := range uint64(seeds) {
+			t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
+				t.Parallel()
+				p99s[seed] = play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99
+			})
+		}
+	})
+	if t.Failed() {
+		return
+	}
 	slowed := 1.0
-	for seed := range uint64(seeds) {
-		slowed *= math.Pow(play(t, withSlowHosts(t, 20, 1+seed, 0.6)).Sizes["small"].Slowdown.P99, 1.0/seeds)
+	for _, p99 := range p99s {
+		slowed *= math.Pow(p99, 1.0/seeds)
 	}
 	atMost(t, "the geometric mean of small p99 slowdown", slowed, 19)
 	if slowed < 8 {
@@ -250,6 +262,7 @@ func TestOneLargeFlowPassesAGiantAtItsSender(t *testing.T) {
 
 // Such a host's queue looks like a path's to all its peers.
 func TestYieldingDoesNotSinkASlowHost(t *testing.T) {
+	t.Parallel()
 	c := withSlowHosts(t, 20, 1, 0.6)
 	c.Workload.Racks = workload.Racks{Hosts: 10, Uplink: 10 * c.Workload.Link}
 	atMost(t, "small p99 slowdown", play(t, c).Sizes["small"].Slowdown.P99, 60)

@@ -40,6 +40,7 @@ func play(t *testing.T, c Config) *report.Report {
 }
 
 func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
+	t.Parallel()
 	c := scenario(t, "peak", 8, 3*time.Second, 1, "brief")
 	c.Chaos = true
 	one := play(t, c)
@@ -55,6 +56,7 @@ func TestOneSeedGivesOneResultOnAnyThreads(t *testing.T) {
 }
 
 func TestHarshFaultsGiveOneResultOnAnyThreads(t *testing.T) {
+	t.Parallel()
 	c := scenario(t, "peak", 6, 3*time.Second, 1,
 		"tunnels@0s+1s,lower-capacity:0@0s+2s,retry-elsewhere:1@1s+1s,wipe-agent:0@1.5s,late-requests@2s+100ms,reboot-host:2@2s")
 	c.Workload.ScaleDown(2500)

@@ -43,6 +43,7 @@ func floodedUplink(transports Transports, ports float64) Config {
 }
 
 func TestSharesBehindAnUndeclaredUplink(t *testing.T) {
+	t.Parallel()
 	for _, transports := range []Transports{Streams, InPlace} {
 		t.Run("are those of the ports if they fit, "+transports.String(), func(t *testing.T) {
 			t.Parallel()
