@@ -2,6 +2,7 @@ package explain_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,9 +38,14 @@ type stage struct {
 
 const capacity = 8 * coflow.Mbps
 
-func newStage(tb testing.TB) stage {
+func newStage(tb testing.TB) stage { return newStageWith(tb, 0) }
+
+// newStageWith takes a ShareLag, or 0 for the default.
+func newStageWith(tb testing.TB, shareLag time.Duration) stage {
+	settings := sample.Settings(capacity)
+	settings.ShareLag = cmp.Or(shareLag, settings.ShareLag)
 	return stage{tb, cluster.ForTest(tb, cluster.Options{
-		Hosts: 3, Members: 1, Capacity: capacity, Settings: sample.Settings(capacity), Faulty: true,
+		Hosts: 3, Members: 1, Capacity: capacity, Settings: settings, Faulty: true,
 		Tenants: []config.Tenant{{Name: "ads", Weight: 1}, {Name: "search", Weight: 20}},
 	}), tb.Context()}
 }
@@ -87,27 +93,33 @@ func (s stage) limit(name string) string {
 	return strings.TrimPrefix(answer.Limit, "LIMIT_")
 }
 
+func (s stage) floodBesideAGiant() {
+	s.flow("search", "giant", 2, 0, 0)
+	for i := range 30 {
+		s.flow("ads", fmt.Sprint("piece-", i), 2, 0, 0)
+	}
+}
+
 var causes = []struct {
 	name, limit string
+	shareLag    time.Duration
 	set         func(stage)
 }{
-	{"a full port", "NETWORK", func(s stage) { s.flow("ads", "slow", 1, 0, 0) }},
-	{"a slow writer", "SENDER", func(s stage) { s.flow("ads", "slow", 1, 50*time.Millisecond, 0) }},
-	{"a slow reader", "RECEIVER", func(s stage) { s.flow("ads", "slow", 1, 0, 50*time.Millisecond) }},
-	{"a slow writer beside a giant", "SENDER", func(s stage) {
+	{"a full port", "NETWORK", 0, func(s stage) { s.flow("ads", "slow", 1, 0, 0) }},
+	{"a slow writer", "SENDER", 0, func(s stage) { s.flow("ads", "slow", 1, 50*time.Millisecond, 0) }},
+	{"a slow reader", "RECEIVER", 0, func(s stage) { s.flow("ads", "slow", 1, 0, 50*time.Millisecond) }},
+	{"a slow writer beside a giant", "SENDER", 0, func(s stage) {
 		s.flow("search", "giant", 2, 0, 0)
 		s.flow("ads", "slow", 1, 500*time.Millisecond, 0)
 	}},
-	{"a flood of its own tenant's", "ALLOWANCE", func(s stage) {
-		s.flow("search", "giant", 2, 0, 0)
-		for i := range 30 {
-			s.flow("ads", fmt.Sprint("piece-", i), 2, 0, 0)
-		}
+	// With the default lag this cause lasts only for seconds, until the weights take over.
+	{"a flood of its own tenant's", "ALLOWANCE", time.Hour, func(s stage) {
+		s.floodBesideAGiant()
 		// A coflow that set out with the flood could get ahead of it, into queues that the allowance has yet to reach.
 		s.await("piece-29", "ALLOWANCE")
 		s.flow("ads", "slow", 1, 0, 0)
 	}},
-	{"lost leases", "FLOOR", func(s stage) {
+	{"lost leases", "FLOOR", 0, func(s stage) {
 		s.flow("ads", "slow", 1, 0, 0)
 		if _, err := s.Inject(s.ctx, fault.DeafenAgent, 1); err != nil {
 			s.Fatal(err)
@@ -131,18 +143,30 @@ func TestRealCausesAreFound(t *testing.T) {
 	for _, cause := range causes {
 		t.Run(cause.name, func(t *testing.T) {
 			t.Parallel()
-			s := newStage(t)
+			s := newStageWith(t, cause.shareLag)
 			cause.set(s)
 			s.await("slow", cause.limit)
 		})
 	}
 }
 
+// The giant's tenant falls behind its share, and then goes first whatever the flood's allowance says.
+func TestALastingFloodHearsOfTheOtherTenantsWeight(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	s := newStage(t)
+	s.floodBesideAGiant()
+	coordinatortest.Eventually(t, "the weights to be named", func() bool {
+		_, words := s.explain(s.Layout.TenantToken("ads"), "piece-29")
+		return strings.Contains(words, "Another tenant is behind its weighted share there")
+	})
+}
+
 // BenchmarkHowOftenItIsRight asks again and again once a cause has taken hold.
 func BenchmarkHowOftenItIsRight(b *testing.B) {
 	for _, cause := range causes {
 		b.Run(cause.name, func(b *testing.B) {
-			s := newStage(b)
+			s := newStageWith(b, cause.shareLag)
 			answers := map[string]float64{}
 			cause.set(s)
 			s.await("slow", cause.limit)
