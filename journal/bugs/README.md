@@ -254,6 +254,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A second SYN-ACK raced the handshake (RF3)](in-place/a-second-syn-ack-raced-the-handshake.md)
 - 2027-01-09 [Idle connections keep their parts of the floor (RF5)](in-place/idle-connections-keep-the-floor.md)
 - 2027-01-10 [Without a living agent, the floor has no clock (KN1)](../decisions/a-dead-agent-is-an-expired-lease.md#the-rule)
+- 2027-01-10 [A pool's first claim gets no floor if the other agent has just stopped (LB1, open)](../decisions/a-claim-is-a-label.md#the-design)
 - 2027-01-10 [A late refusal does not reach the server (LR1)](../measurements/a-second-reading-of-early-answers-and-the-floor.md#a-late-refusal-does-not-reach-the-server-lr1)
 - 2027-01-09 [Multipath clients run free, and hung when made to fall back (U25, RF4)](in-place/multipath-clients-ran-free.md)
 - 2027-01-09 [Lost SYN-ACKs freed a connection (GC2)](in-place/lost-syn-acks-freed-a-connection.md)
@@ -790,6 +791,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [N111: A leader vouched for counts that still waited on their hosts](counts/a-leader-vouched-for-counts-that-waited.md)
 - 2027-01-09 [U29: Several wide tenants overloaded the leader for good](counts/wide-tenants-overloaded-the-leader-for-good.md)
 - 2027-01-09 [U12: An agent's restart lost the usage of unclaimed traffic](counts/a-restart-lost-unclaimed-usage.md)
+- 2027-01-10 [LB2, open: An unanswered claim leaves bytes unbilled](counts/a-restart-lost-unclaimed-usage.md#a-kill-of-the-openers-agent-rl3)
 - 2027-01-09 [VF9: Usage was counted twice across an upgrade](counts/usage-was-counted-twice-across-an-upgrade.md)
 - 2027-01-09 [U9: A download was counted only once its sender had named it](counts/a-download-waited-for-its-name.md)
 - 2027-01-09 [OE3: A full disk hung streams under an older leader](counts/a-full-disk-hung-streams-under-an-older-leader.md)

@@ -85,7 +85,7 @@ Its profile is flat. A quarter is the packets that the agent makes, with the emu
 
 ## What is left
 
-- **The kernels do not pair when a connection opens.** A new one needs a message each way before its first ask. The server's kernel would have to take a slot at the first signal.
+- **The kernels do not pair when a connection opens.** A new one needs a message each way before its first ask, and gets no floor if the other agent has just stopped (LB1). The server's kernel would have to take a slot at the first signal.
 - **A claim is still two flows of the cores,** with four messages at least. One message would need the signals to say how far a program has read, and TCP's option is full.
 - **The job still waits for its answer.** It need not, if a release could leave the connection held for the next claim. But the label would then have to come between the server's last answer and the next request, which only the job knows.
 - **Dask and Flink** make one claim for each new connection, through `/v1/claim`. We did not measure what an early answer would gain them.
