@@ -50,6 +50,11 @@ A BPF timer cannot send a packet, and a delaying qdisc would change the host's n
 | A port can keep room for every open window. | 45 idle connections without signals then took a tenth of the floor. It keeps at most a tenth of the port for those, so a larger crowd that starts at once can exceed it for a moment. |
 | Asks can be free, as before. | Credit waited for its sender's turn, and filled half of the receiver's window. |
 
+## What a cap misses (OU5)
+
+An outside check saw a tenant with a cap of 12% send 23.7% of a port while one peer's agent was down. By reading, the floor's bytes are charged to the port, and not to the cap.
+The agent knows each such connection's tenant, and could charge it what has moved. That is not built, and has no test.
+
 ## The off switch
 
 The dead host's kernel cannot hear the leader, but hears its peers' signals. A peer with a lease sets one of two flags, from the mode that the directory gives that host.
