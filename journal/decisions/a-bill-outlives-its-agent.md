@@ -19,7 +19,7 @@ Saving the number is easy. The trouble is a disk that is old, by a moment or by 
 | The record of a settled count keeps its retries, and any other retry reopens it. | Not built. It does nothing once the record is gone, nor for a late connection. |
 | Compare the time of the bytes with the time of the settling. | Not built. Those are two machines' clocks. |
 | Bill every retry of a coflow that is known to have ended. | Not built. The sender's watermarks would count it too while the count is open. |
-| **Save the bytes under the name of the next batch of bills, and let the log say whether that name is spent.** | Chosen. The log already keeps each host's last name, so neither the wire nor the log changes. |
+| **Save the bytes under the name of the next batch of bills, and let the log say whether that name is spent.** | Chosen. The log already keeps each host's last name, so its format stays. |
 
 ## The rule
 
@@ -35,13 +35,17 @@ The bytes are appended with the watermarks, before their reader gets them.
 
 **The flag** no longer rests on the receiver alone. The sender of a late flow also asks, and flags the count if the leader counts it no more.
 
+**A count waits for the first batch of each agent that is younger than its coflow.** The rule first lacked this, and four faults then billed 400 bytes for 200. A receiver lost its disk, and the count settled on the sender's word.
+Leader and agent both died before the log had that agent's first batch, and the lost disk came back. Now a report says whether its agent still owes that batch, which is one new field.
+Such a count could not have been exact anyway, so only its settling comes later, by a commit, a lease and a report. Holding up all counts would have delayed exact ones at each start of an agent.
+
 ## Tests
 
 `TestTheLedgerHasEachDeliveredByteOnceWhateverFails` has lost its excuse, and kills its agents without a last save.
 `TestAnOldDiskBillsNothingTwice` brings a disk back at ten moments after the answer, and fails without the first batch. `TestACountThatTakesSavedBytesSettlesOnlyOnceTheLogShowsThatDiskToBeOld` fails without the repeated row.
+`TestALostDiskThatComesBackBillsNothingTwice` plays the four faults.
 
 ## What is left
 
 - A receiver that loses its disk and its memory bills nothing. The sender flags the count. If both lose them, [nobody can know](counts-that-nobody-can-know.md).
 - A first attempt may begin after the settling on a leased host that has never heard of the coflow. If that agent is killed before its next report, the next one cannot tell those bytes from counted ones. The sender flags the count if it knows of the end.
-- One order of four faults can still bill twice. A receiver loses its disk, and the count settles on the sender's word. Leader and agent then both die before the log has that agent's first batch, and the lost disk comes back.

@@ -40,6 +40,8 @@ type Report struct {
 	UnsavedAcks []coflow.FlowKey
 	// UsedNumber, unless it is 0, numbers Used among the batches of the incarnation UsedBy. It is then repeated until the log has it.
 	UsedBy, UsedNumber uint64
+	// OwesFirstBatch says that the log has no batch of this agent yet, and so does not show that an earlier agent's disk is old.
+	OwesFirstBatch bool
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.

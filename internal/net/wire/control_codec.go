@@ -56,6 +56,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
 	boolean(f, 97, &r.InPlaceFault)
+	boolean(f, 98, &r.OwesFirstBatch)
 }
 
 func (t *CoflowTally) walk(f *fields) {

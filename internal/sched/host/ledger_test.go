@@ -474,6 +474,55 @@ func TestACountThatTakesSavedBytesSettlesOnlyOnceTheLogShowsThatDiskToBeOld(t *t
 	}
 }
 
+// The agent in between knows nothing of the saved bytes, so the count takes them on the sender's word.
+func TestALostDiskThatComesBackBillsNothingTwice(t *testing.T) {
+	for _, lived := range []time.Duration{100 * ms, 3 * time.Second, 15 * time.Second} {
+		b := newBilling(t, 2, time.Hour)
+		ticket := b.register()
+		b.cut(true, 1)
+		b.write(b.open(ticket, 1, 0, 1), 200, true)
+		b.complete(ticket.Coflow)
+		b.pass(2 * time.Second)
+		lost := diskOf(b.hosts[1])
+		b.losesBills = true
+		b.restart(b.hosts[1], disk{})
+		b.cut(false, 1)
+		b.pass(lived)
+		b.losesBills = false
+		b.failOver()
+		b.restart(b.hosts[1], lost)
+		b.pass(4 * time.Second)
+		b.wantCount(ticket.Coflow, 200, 200)
+		if !b.registry.IsSettled(ticket.Coflow) {
+			t.Errorf("after %v: the count has not settled", lived)
+		}
+	}
+}
+
+func TestAnAgentsFirstBillHoldsUpNoLaterCoflowsCount(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	b.losesBills = true
+	b.restart(b.hosts[1], disk{})
+	b.pass(time.Second)
+	ticket := b.register()
+	b.write(b.open(ticket, 0, 0, 1), 1000, true)
+	b.complete(ticket.Coflow)
+	b.pass(3 * time.Second)
+	if c, err := b.registry.Get(admin, ticket.Coflow); err != nil || c.Service != 1000 || c.LowerBound {
+		t.Errorf("the count is %d of 1000 (lower bound: %v, %v)", c.Service, c.LowerBound, err)
+	}
+}
+
+func TestInheritedBytesAreBilledHoweverLongTheNextAgentHearsNoLeader(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	id := b.retryWhileCutOff(time.Second)
+	b.restart(b.hosts[1], diskOf(b.hosts[1]))
+	b.pass(time.Minute)
+	b.cut(false, 0, 1)
+	b.pass(4 * time.Second)
+	b.wantCount(id, 1000, 1200)
+}
+
 // stir takes one random step.
 func (b *billing) stir(dice *rand.Rand, restarts bool) {
 	host := func() coflow.Host { return coflow.Host(dice.IntN(len(b.hosts))) }

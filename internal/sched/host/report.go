@@ -64,6 +64,7 @@ func (rp *reporter) fill(now coflow.Time, r *wire.Report, jitter float64) {
 	if (rp.sharesAreDue(now) || rp.usage.IsOwed()) && !rp.terms.AtFloor() { // At the floor no leader may hear this report.
 		rp.usage.TakeUsed(r)
 	}
+	r.OwesFirstBatch = !rp.usage.HasLogged(1)
 	if rp.sharesAreDue(now) {
 		r.Shares = rp.usage.TakeShares()
 		rp.sharedAt = now

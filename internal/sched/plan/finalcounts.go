@@ -166,6 +166,7 @@ type countFacts struct {
 	allHeardSince, presentHeardSince coflow.Time
 
 	turnover        Turnover
+	owingTurnover   Turnover       // that of the agents alone whose first batch of bills the log lacks
 	absent          []coflow.Host  // in order
 	presentTurnover Turnover       // that of the hosts in contact alone
 	lastLeft        coflow.Time    // when the last of the hosts that are now absent became so
@@ -180,6 +181,9 @@ func (p *Planner) countFacts() *countFacts {
 			since = 0
 		}
 		facts.allHeardSince = min(facts.allHeardSince, since)
+		if h.owesBatch {
+			facts.owingTurnover = max(facts.owingTurnover, cmp.Or(h.start(), math.MaxUint64))
+		}
 		if h.isHeard(p.plannedAt) {
 			facts.presentHeardSince = min(facts.presentHeardSince, since)
 			facts.presentTurnover = max(facts.presentTurnover, cmp.Or(h.start(), math.MaxUint64))
@@ -203,6 +207,12 @@ func (p *Planner) isToldBy(heardSince coflow.Time, c *finalCount) bool {
 	return heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
 }
 
+// isToldByAll also waits for the first batch of each agent that is younger than the coflow. An earlier one's disk may have saved
+// some of the count's bytes, and would bill them if it came back before the log showed it to be old. See package usage.
+func (p *Planner) isToldByAll(facts *countFacts, c *finalCount) bool {
+	return facts.owingTurnover <= c.birth && p.isToldBy(facts.allHeardSince, c)
+}
+
 // reviewFinalCounts lists the counts that have changed, and forgets those that will not change again.
 func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 	p, f := s.planner, &s.finalCounts
@@ -222,7 +232,7 @@ func (s *coflowShard) reviewFinalCounts(facts *countFacts, room int) {
 			f.unsavedSince = min(f.unsavedSince, c.endedAt)
 			return false
 		}
-		allTold := p.isToldBy(facts.allHeardSince, c)
+		allTold := p.isToldByAll(facts, c)
 		settles := allTold && (!c.settled || c.without != nil)
 		if allTold {
 			c.without = nil

@@ -48,6 +48,7 @@ type host struct {
 	replaced      replacedAgent
 	recorded      Start // the last that the log has
 	startProposed bool
+	owesBatch     bool // See wire.Report.OwesFirstBatch.
 
 	// These describe the last lease.
 	leasedAt  coflow.Time

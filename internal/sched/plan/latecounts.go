@@ -62,7 +62,7 @@ func (s *coflowShard) reviewLateCounts(facts *countFacts) {
 	room := p.config.tenantMemory / lateShare / len(p.coflowShards)
 	for len(l.all) > 0 {
 		c := l.all[0]
-		allTold := p.isToldBy(facts.allHeardSince, c)
+		allTold := p.isToldByAll(facts, c)
 		if !allTold && l.memory <= room {
 			break
 		}

@@ -59,7 +59,7 @@ func (s *hostShard) noteReport(now coflow.Time, h *host, r *wire.Report) {
 	s.setMoreAcks(h, r.MoreAcks)
 	h.awaitedAcks = h.awaitedAcks.following(r)
 	h.followFirstReport(now, r)
-	h.busy = r.Busy
+	h.busy, h.owesBatch = r.Busy, r.OwesFirstBatch
 	h.draining = r.Draining
 	h.crowded = r.Crowded
 	if r.Uptime > 0 {

@@ -17,7 +17,8 @@ import (
 //
 //   - Bytes that are to be billed go into that very batch, and the log takes each batch once.
 //   - If the count takes them, the batch is sent even if it is empty, and the host keeps the count from settling until the log has it.
-//   - Every agent sends a first batch, so that the log shows that a disk from before its time is old.
+//   - Every agent sends a first batch, so that the log shows that a disk from before its time is old. No count from before its time
+//     settles until the log has that.
 //
 // An agent drops the saved batches that the log has or has passed, and their bytes with them. See journal/decisions/a-bill-outlives-its-agent.md.
 
