@@ -197,6 +197,10 @@ func (s adminService) RemoveTenant(ctx context.Context, request *apiv1.RemoveTen
 		if err := coflow.CheckDepartments(old.TenantsAfter(*change)); err != nil {
 			return fmt.Errorf("%w: %v: remove its teams first", registry.ErrConflict, err)
 		}
+		change.Owners = new(slices.DeleteFunc(slices.Clone(old.Owners), func(r coflow.OwnerRule) bool {
+			tenant, _, _ := config.CutUrgency(r.Owner) // It was checked when it was applied.
+			return tenant == t.Name
+		}))
 		return nil
 	})
 	return &apiv1.RemoveTenantResponse{}, err

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"strings"
 	"testing"
 
 	rpc "connectrpc.com/connect"
@@ -64,5 +65,19 @@ func TestOnlyItsTenantChangesACoflowsUrgency(t *testing.T) {
 	must(ads.Cancel(ctx, id, ""))(t)
 	if got := must(ads.SetUrgency(ctx, id, client.Background))(t); got.Urgency != client.Urgent || got.State != client.Cancelled {
 		t.Errorf("after its end it is %+v", got)
+	}
+}
+
+func TestATenantsOwnersGoWithIt(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, admin := patient(t), connect(t, c, "admin").Admin()
+	const file = "[tenants.etl]\n[owners.cgroups]\n'/etl' = 'etl:urgent'\n'/ads' = 'ads'\n"
+	must(admin.ApplyPolicy(ctx, &apiv1.ApplyPolicyRequest{Toml: file}))(t)
+	must(admin.RemoveTenant(ctx, &apiv1.RemoveTenantRequest{Name: "etl"}))(t)
+	own := must(admin.ExportPolicy(ctx, &apiv1.ExportPolicyRequest{}))(t).Toml
+	again, err := admin.ApplyPolicy(ctx, &apiv1.ApplyPolicyRequest{Toml: own, Prune: true})
+	if err != nil || len(again.Changes) > 0 || !strings.Contains(own, "/ads") {
+		t.Errorf("the cluster's own file gives %v (%v):\n%s", again, err, own)
 	}
 }
