@@ -723,7 +723,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OE2: In place, `explain` blamed the network for a slow reader](scheduling/explain-blamed-the-network-for-a-slow-reader.md)
 - 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
 - 2027-01-09 [A starved flow waits just over 10 s (RG6, open)](scheduling/a-starved-flow-waits-just-over-10-s.md)
-- 2027-01-10 [New flows stopped a slow path's clock (RY2)](scheduling/new-flows-stopped-a-slow-paths-clock.md)
+- 2027-01-10 [New flows stopped a slow path's clock (RY2, open)](scheduling/new-flows-stopped-a-slow-paths-clock.md)
 
 ## Counts and endings of coflows
 

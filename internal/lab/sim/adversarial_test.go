@@ -90,10 +90,21 @@ var adversarialWorkloads = map[string]struct {
 func TestAdversarialWorkloads(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
+	playAdversarial(t, scriptSettings(*scriptSlice))
+}
+
+// The other scripts keep weights from dividing a port, and so try the slice alone.
+func TestAdversarialWorkloadsWithTheDefaultSettings(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	playAdversarial(t, coflow.DefaultSettings())
+}
+
+func playAdversarial(t *testing.T, settings coflow.Settings) {
 	weights := map[string]float64{"red": 4, "green": 4, "blue": 4, victim: 1, neighbour: 1}
 	for name, load := range adversarialWorkloads {
 		t.Run(name, func(t *testing.T) {
-			playScript(t, testbed{5, 40 * coflow.Mbps, weights, load.rounds}, func(s *script) {
+			playScriptWith(t, settings, testbed{5, 40 * coflow.Mbps, weights, load.rounds}, func(s *script) {
 				congest(s)
 				load.victim(s)
 			})

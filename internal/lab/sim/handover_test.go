@@ -15,7 +15,7 @@ import (
 // A leader that hands over goes on answering until its heir stands, and what it has answered may be lost with it.
 func TestTheRecordShowsWhenAHandoverHasEnded(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, 0.1, testbed{3, 100 * coflow.Mbps, mixedWeights, []round{{length: 5 * time.Second}}})
+	s := newScript(t, scriptSettings(0.1), testbed{3, 100 * coflow.Mbps, mixedWeights, []round{{length: 5 * time.Second}}})
 	s.schedule(fault.Fault{Kind: fault.CutLeaderAgents, Start: time.Second, Length: 8 * time.Second}, s.sim.machines)
 	var first *leader
 	var ledAt coflow.Time

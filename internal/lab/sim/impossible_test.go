@@ -18,7 +18,7 @@ import (
 // Its twin is TestATenantWithOnlyANoisyHost with -slice 0.4, where the same stops are no fault.
 func TestBriefStopsThatAreAFaultAtTheFloorWithTheWidestSlice(t *testing.T) {
 	testenv.Long(t)
-	r := runScript(t, 0.4, testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"kill-all noisy-host excuse", 65 * time.Second, 1}}}, mixedLoad)
+	r := runScript(t, scriptSettings(0.4), testbed{6, 100 * coflow.Mbps, mixedWeights, []round{{"kill-all noisy-host excuse", 65 * time.Second, 1}}}, mixedLoad)
 	expectAtWorst(t, r, map[string]float64{report.TenantShare: 15}) // in seconds: the tenant keeps three quarters of its share
 }
 

@@ -27,6 +27,8 @@ import (
 var (
 	scriptSeed  = flag.Uint64("seed", 1, "draw the load of the scripted tests from this `number`")
 	scriptSlice = flag.Float64("slice", 0.1, "the reserved `part` of every port in the scripted tests")
+	// With the default, weights would make up for much of what the slice fails to do.
+	scriptLag = flag.Duration("share-lag", time.Hour, "the share `lag` in the scripted tests, or 0 for the default")
 )
 
 const (
@@ -65,7 +67,17 @@ func playScript(t *testing.T, st testbed, load func(*script)) {
 }
 
 func playScriptWithSlice(t *testing.T, slice float64, st testbed, load func(*script)) {
-	r := runScript(t, slice, st, load)
+	playScriptWith(t, scriptSettings(slice), st, load)
+}
+
+func scriptSettings(slice float64) coflow.Settings {
+	settings := coflow.DefaultSettings()
+	settings.Slice, settings.ShareLag = slice, *scriptLag
+	return settings
+}
+
+func playScriptWith(t *testing.T, settings coflow.Settings, st testbed, load func(*script)) {
+	r := runScript(t, settings, st, load)
 	if err := r.Err(); err != nil {
 		r.Findings.Print(t.Output())
 		t.Error(err)
@@ -73,9 +85,9 @@ func playScriptWithSlice(t *testing.T, slice float64, st testbed, load func(*scr
 }
 
 // runScript leaves the verdicts to its caller.
-func runScript(t *testing.T, slice float64, st testbed, load func(*script)) *report.Report {
+func runScript(t *testing.T, settings coflow.Settings, st testbed, load func(*script)) *report.Report {
 	t.Parallel()
-	s := newScript(t, slice, st)
+	s := newScript(t, settings, st)
 	s.open++
 	s.agenda.add(warmUp, func() { load(s) })
 	s.agenda.add(s.stopAt, s.done)
@@ -98,14 +110,12 @@ func runScript(t *testing.T, slice float64, st testbed, load func(*script)) *rep
 	return r
 }
 
-func newScript(t *testing.T, slice float64, st testbed) *script {
+func newScript(t *testing.T, settings coflow.Settings, st testbed) *script {
 	w := &workload.Workload{Hosts: st.hosts, Link: st.capacity, Scale: float64(25_000 * coflow.Mbps / st.capacity)}
 	for _, name := range slices.Sorted(maps.Keys(st.weights)) {
 		w.Tenants = append(w.Tenants, workload.Tenant{Name: name, Weight: st.weights[name]})
 	}
-	config := Config{Workload: w, Settings: coflow.DefaultSettings(), Seed: *scriptSeed, Threads: 1}
-	config.Settings.Slice = slice
-	config.Settings.ShareLag = time.Hour // Weights would otherwise make up for much of what the slice fails to do.
+	config := Config{Workload: w, Settings: settings, Seed: *scriptSeed, Threads: 1}
 	// The audit lets a flow wait for two round trips before it is owed anything, so it must know of a healthy long path.
 	for _, r := range st.rounds {
 		if strings.Contains(r.faults, "delay-8ms") {

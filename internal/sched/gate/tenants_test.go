@@ -2,6 +2,7 @@ package gate
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -119,6 +120,30 @@ func TestMinimumsLeaveTheSliceItsRoomAtTheFloor(t *testing.T) {
 	b.pass(20 * time.Second)
 	if got := b.part(other, b.now); got < 0.09 {
 		t.Errorf("the other tenant has %.3f of the port, and is promised 0.09", got)
+	}
+}
+
+func TestNoWindowPassesTheLimitWhileTenantsCatchUp(t *testing.T) {
+	for seed := range uint64(10) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		b := newBench(coflow.Rate(10*math.Pow(100, dice.Float64()))*coflow.Mbps, false)
+		b.withTenants(coflow.TenantEntry{Name: "a", Weight: 1}, coflow.TenantEntry{Name: "b", Weight: 9}, coflow.TenantEntry{Name: "c", Weight: 1, Bounds: atLeast(0.3)})
+		b.add(0, 1, giant)
+		heavy := b.add(1, 9, 10*giant)
+		b.add(2, 1, 10*giant)
+		for b.now < 8*coflow.DefaultShareLag {
+			small := b.add(0, 1, 0)
+			b.run(time.Duration(dice.IntN(10e6)), func(f *Flow, n coflow.Bytes) {
+				if dice.IntN(3) == 0 {
+					b.Refund(f, n)
+				}
+			})
+			b.Leave(b.now, small)
+			b.pass(time.Duration(dice.IntN(40e6)))
+		}
+		if most, part := b.busiest(everyFlow), b.part(heavy, b.now); most > 1.05 || part < 0.2 {
+			t.Errorf("seed %d: the busiest window had %.4f of the port, and the heavy tenant %.2f; want at most 1.05, and more than its slice", seed, most, part)
+		}
 	}
 }
 

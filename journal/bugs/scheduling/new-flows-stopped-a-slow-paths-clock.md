@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: fixed. All figures are simulated, and it was not staged on real processes.
+Status: the clock is fixed, and RY2 stays open for what is left. All figures are simulated, and it was not staged on real processes.
 
 **Found by.** `torture --scale 250 --seed 3585053`. A tenant of weight 7 was short by 2.8 s of its share of a declared uplink, beside one of weight 1,000.
 
@@ -32,3 +32,5 @@ Then the path carries 1.8 to 2.3 MB/s for about 3 s, while its flows are due up 
 So overdue bytes need a window that follows what is due, and not only the uplink's rate. That was not built, and whose bytes fill the queue was not traced.
 
 **Test.** `TestNewFlowsDoNotStopTheClockOfASlowPath` in `gate` fails without the rule. The seed is no test of it: any change to a core draws another run, and it passed before the rule went in.
+
+A second reader found that the seed breaks `tenant_share` again after later changes: 1.27 s short, on the same uplink at 123 s. That run was not traced. So the seed has its mark back, in `TestTheShareOfALightTenantOnASlowPathThatFills`.
