@@ -53,7 +53,7 @@ A BPF timer cannot send a packet, and a delaying qdisc would change the host's n
 ## What a cap misses (OU5)
 
 An outside check saw a tenant with a cap of 12% send 23.7% of a port while one peer's agent was down. By reading, the floor's bytes are charged to the port, and not to the cap.
-The agent knows each such connection's tenant, and could charge it what has moved. That is not built, and has no test.
+The agent knows each such connection's tenant, and could charge it what has moved. That is not built. `TestACapHoldsWhileAPeersAgentIsDown` shows the bug, with 1.84 times the cap.
 
 ## The off switch
 

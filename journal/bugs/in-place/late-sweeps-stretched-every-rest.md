@@ -20,3 +20,19 @@ By reading, there was a second cause. A kernel whose agent is late gives credit 
 So those waits break no promise. One later stall had [another cause](a-full-queue-cost-half-a-second.md).
 
 **Test.** `TestALateSweepVisitsAllThatHaveBecomeDue` in `agent/inplace`. The ping has none of its own.
+
+## Again on crowded cores
+
+2027-01-10. The same test failed once under CUBIC, with 1.15 s, beside a benchmark on its five cores. That run kept no trace, so we crowded the test on purpose. Other work ran on the machine throughout.
+
+| clusters on 4 cores | code | runs with a stall of 1 s or more | the longest stall of each run, s |
+| --- | --- | --- | --- |
+| 2, at a load average near 65 | today's | 0 of 8 | 0.36 to 0.55 |
+| 4, at a load near 105 | two of f264596e | 0 of 12 | 0.55 to 0.99 |
+| | beside two of today's | 2 of 12 | 0.54 to 1.01 |
+| 6, at a load near 105 | today's | 6 of 18 | 0.64 to 1.34 |
+
+A traced copy of the last row, whose tracing added load, had ten waits of over 1 s. All were for a new connection's first byte. They fell into two spans, each around a kill of a leader, in which a sleep of 5 ms took up to 470 ms, again and again.
+`progress` excuses such time, and the test does not. So this looks like V2, and nothing was changed.
+
+Today's code may be worse there than the older. The sample is small, and one of its two sets of cores showed no difference. We suspect that its agents [take real time less often](../../decisions/real-time-only-on-crowded-cores.md), but did not test that.
