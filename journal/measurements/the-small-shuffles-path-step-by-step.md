@@ -1,6 +1,6 @@
 # The small shuffle's path, step by step
 
-Date: 2027-01-10. Status: current.
+2027-01-10
 
 **`crowded`'s small p99 fell from about 33 to about 10 on quiet machines. `peak`'s fell from 6 to 4 with `dscp`, but not without it, and fetches on long files stay near 50.**
 
