@@ -28,7 +28,6 @@ type Gate struct {
 	bucket      bucket
 	missed      missedTime
 	kept        coflow.Bytes // the part of every 100 ms that is left for bytes that pass with no grant
-	certain     coflow.Bytes // so much of that is kept even in front of the slice
 	floorRoom   coflow.Bytes // so much more is left for a kernel's floor
 	floorCredit coflow.Bytes // and so much for what that has paid already
 	windows     windows
@@ -78,7 +77,6 @@ func (g *Gate) SetTerms(now coflow.Time, t Terms) {
 	rulesChanged := t.Rules != g.terms.Rules
 	if g.kept > 0 { // The room stays the same part of the port.
 		g.kept = coflow.Bytes(float64(g.kept) * float64(t.Capacity/g.terms.Capacity))
-		g.certain = coflow.Bytes(float64(g.certain) * float64(t.Capacity/g.terms.Capacity))
 	}
 	g.terms = t
 	g.bucket.rate = t.Capacity
@@ -217,11 +215,7 @@ func (g *Gate) OpensAt(now coflow.Time, f *Flow, n, held coflow.Bytes) coflow.Ti
 	if urgent {
 		limit = g.limit(now, urgentLimit)
 	}
-	kept := g.kept
-	if kept > 0 {
-		kept = min(kept, g.mostKept(f, held))
-	}
-	at = g.windows.opensAt(now, n+g.floorRoom, held+kept+g.floorCredit, limit)
+	at = g.windows.opensAt(now, n+g.floorRoom, held+g.kept+g.floorCredit, limit)
 	if g.terms.Floor && (g.kept > 0 || g.hasHadLanes) { // The bucket alone keeps the floor for grants of a frame.
 		at = max(at, g.windows.credit.fallsTo(now, (g.terms.Capacity*floorLimit).Over(window)-n-g.floorRoom))
 	}
@@ -299,8 +293,7 @@ func (g *Gate) Refund(f *Flow, n coflow.Bytes) {
 func (g *Gate) Arrived(now coflow.Time, n coflow.Bytes) { g.windows.payload.add(now, n) }
 
 // KeepRoom has the gate leave n bytes of the capacity limit unused in every 100 ms, until the next call.
-// Of those, certain have passed or are about to. The rest may never come, and so must leave room for the slice.
-func (g *Gate) KeepRoom(n, certain coflow.Bytes) { g.kept, g.certain = n, certain }
+func (g *Gate) KeepRoom(n coflow.Bytes) { g.kept = n }
 
 // nextTurn returns a number that is higher than any before.
 func (g *Gate) nextTurn() uint64 {

@@ -285,7 +285,7 @@ func TestAPIFOGivesWhatAScanWould(t *testing.T) {
 func TestKeptRoomStaysTheSamePartOfAPort(t *testing.T) {
 	terms := Terms{Rules: policy.New(coflow.DefaultSettings()), Capacity: 25_000 * coflow.Mbps}
 	g := New(0, coflow.Egress, terms)
-	g.KeepRoom(terms.Capacity.Over(2*time.Millisecond), 0)
+	g.KeepRoom(terms.Capacity.Over(2 * time.Millisecond))
 	terms.Capacity = 100 * coflow.Mbps
 	g.SetTerms(0, terms)
 	if kept := terms.Capacity.Time(g.kept).Round(time.Millisecond); kept != 2*time.Millisecond {

@@ -258,15 +258,6 @@ func (g *Gate) countForProbes(now coflow.Time, f *Flow, n coflow.Bytes) {
 	}
 }
 
-// mostKept bounds the room that is kept in front of a flow, so that no tenant's unused grants shut out the promises.
-// Bytes that are certain to come take their room all the same. They soon pass, and the slice then catches up.
-func (g *Gate) mostKept(f *Flow, held coflow.Bytes) coflow.Bytes {
-	if f.rank.Level != policy.Overdue || g.ranksAsLargeProbe(f) && g.probes.earned <= 0 {
-		return g.kept
-	}
-	return max((g.bucket.rate-(1+probesPart)*g.sliceRate()).Over(window)-held, g.certain)
-}
-
 // probeFrame is the largest grant to a large probe. Its pieces would be of no use until all had come, and meanwhile the port
 // would have to keep room for them. The floor allows only a frame.
 func (g *Gate) probeFrame() coflow.Bytes {

@@ -101,7 +101,7 @@ func TestACrowdsUnusedGrantsShutOutNeitherTheSliceNorTheProbes(t *testing.T) {
 	settings := coflow.DefaultSettings()
 	settings.Slice = 0.4
 	b.SetTerms(0, Terms{Rules: policy.New(settings), Capacity: slowPort})
-	b.KeepRoom(slowPort.Over(75*time.Millisecond), 0)
+	b.KeepRoom(b.SpareRoom()) // The host keeps no more for them.
 	other := b.add(2, 99, coflow.TB)
 	crowd := b.addCrowd(1, 200)
 	probes := 0
@@ -154,7 +154,7 @@ func TestAWideSliceLeavesRoomForBytesThatAreCertainToCome(t *testing.T) {
 		f := b.add(1, 1, coflow.TB)
 		b.reserve(f, coflow.GB)
 		coming := slowPort.Over(75 * time.Millisecond)
-		b.KeepRoom(coming, coming)
+		b.KeepRoom(coming)
 		b.run(window, func(_ *Flow, n coflow.Bytes) { b.Arrived(b.now, n) })
 		if load := float64(f.granted+coming) / float64(slowPort.Over(window)); load > 1.05 || f.granted == 0 {
 			t.Errorf("with a slice of %v, it had %d bytes, and the port would carry %.0f%%", slice, f.granted, 100*load)

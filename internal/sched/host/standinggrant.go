@@ -111,7 +111,7 @@ func (a *standingAccount) setTier(f *flow, t tier, holds coflow.Bytes) {
 	if held := max(holds, 0); held != l.held {
 		a.held += held - l.held
 		l.held = held
-		a.gate.KeepRoom(a.held, a.held)
+		a.gate.KeepRoom(a.held)
 	}
 }
 
