@@ -123,13 +123,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) == 0 { // This makes up for no write that has failed.
 		return c.TCPConn.Write(p)
 	}
-	own := false // It is no part of a request.
-	c.locked(func() {
-		c.framed = c.framed || c.stream == empty && (isHandshake(p) || c.library && bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")))
-		c.alertOnly = c.framed && mayBeAlert(p) && c.unanswered == 0
-		own = c.framed && (isHandshake(p) || c.alertOnly)
-	})
-	n, err := c.watch(own, func() (int64, error) {
+	n, err := c.watch(p, func() (int64, error) {
 		n, err := c.TCPConn.Write(p)
 		return int64(n), err
 	})
@@ -138,17 +132,31 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // ReadFrom is as in TCP. The whole copy counts as one write.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
-	c.locked(func() { c.alertOnly = false })
-	return c.watch(false, func() (int64, error) { return c.TCPConn.ReadFrom(r) })
+	return c.watch(nil, func() (int64, error) { return c.TCPConn.ReadFrom(r) })
 }
 
-// watch makes a write, and notes its outcome. One that is TLS's own needs no answer, and makes up for no failure.
-func (c *Conn) watch(own bool, write func() (int64, error)) (n int64, err error) {
-	if c.closed.Load() { // What comes after Close is no part of the stream.
+// classify notes what a write looks like, and reports whether it is TLS's own, and no part of a request. It needs the lock.
+func (c *Conn) classify(p []byte) (own bool) {
+	c.framed = c.framed || c.stream == empty && (isHandshake(p) || c.library && bytes.HasPrefix(p, []byte("PRI * HTTP/2.0\r\n")))
+	c.alertOnly = c.framed && mayBeAlert(p) && c.unanswered == 0
+	return c.framed && (isHandshake(p) || c.alertOnly)
+}
+
+// watch makes a write of p, which is nil for a copy, and notes its outcome. One that is TLS's own needs no answer, and makes
+// up for no failure.
+func (c *Conn) watch(p []byte, write func() (int64, error)) (n int64, err error) {
+	var reads int
+	var own, closed bool
+	c.locked(func() { // Whoever closes it and then takes the lock either sees this write, or is sure that none begins.
+		closed = c.closed.Load()
+		if !closed {
+			own = c.classify(p)
+			c.writing, reads, c.readFailed = c.writing+1, c.reads, c.readFailed && own
+		}
+	})
+	if closed { // What comes after Close is no part of the stream.
 		return 0, &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
 	}
-	var reads int
-	c.locked(func() { c.writing, reads, c.readFailed = c.writing+1, c.reads, c.readFailed && own })
 	outcome := cutShort
 	defer c.locked(func() { // also if a copy's source panics
 		c.writing--

@@ -98,7 +98,7 @@ func (c *Conn) Close() error {
 		return c.reset(c.TCPConn)
 	}
 	if !c.library || !c.isWriting() { // A library's writer may have sent everything, and be about to return.
-		if why := c.whyNoEnd(); why != nil {
+		if why := c.whyNoEnd(time.Time{}); why != nil {
 			return c.refuseEnd(c.TCPConn, why)
 		} else if c.trailer() == 0 {
 			return closeCleanly(c.TCPConn)
@@ -111,10 +111,17 @@ func (c *Conn) Close() error {
 	return err
 }
 
-// whyNoEnd returns the reason why the server may not be shown a clean end now, if there is one.
-func (c *Conn) whyNoEnd() error {
+// whyNoEnd returns the reason why the server may not be shown a clean end, if there is one. Until the deadline it waits for a
+// write that may have sent everything. It judges in the same moment at which it finds none, since a library begins writes of
+// its own at any time, and one that had only just begun would pass for one that outlasts the deadline.
+func (c *Conn) whyNoEnd(deadline time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for c.writing > 0 && c.stream != whole && time.Now().Before(deadline) {
+		c.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		c.mu.Lock()
+	}
 	switch {
 	case c.abortive:
 		return errGivenUp
@@ -172,8 +179,7 @@ func (c *Conn) takeFromJob() (descriptor, error) {
 // finish ends a stream that has been taken from the job, and discards up to so much of what the server still sends.
 func (c *Conn) finish(d descriptor, most int64) {
 	defer context.AfterFunc(c.scope.ctx, func() { _ = c.reset(d) })()
-	c.awaitWrites(time.Now().Add(writePatience))
-	if why := c.whyNoEnd(); why != nil {
+	if why := c.whyNoEnd(time.Now().Add(writePatience)); why != nil {
 		_ = c.refuseEnd(d, why)
 		return
 	}
@@ -193,13 +199,6 @@ func (c *Conn) isWriting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.writing > 0 && c.stream != whole
-}
-
-// awaitWrites lets a write return that may have sent everything.
-func (c *Conn) awaitWrites(deadline time.Time) {
-	for c.isWriting() && time.Now().Before(deadline) {
-		time.Sleep(time.Millisecond)
-	}
 }
 
 // discard reads until that fails, and reports false if more than so many bytes have come.

@@ -284,10 +284,9 @@ func (s *Scope) finish() error {
 func (s *Scope) review() {
 	deadline := time.Now().Add(writePatience)
 	for _, conn := range s.listed(s.unjudged) {
-		conn.awaitWrites(deadline)
-		if conn.isResetByPeer() {
-			<-conn.judged // The agent knows why.
-		} else if why := conn.whyNoEnd(); why != nil && !conn.closed.Swap(true) {
+		if why := conn.whyNoEnd(deadline); conn.isResetByPeer() {
+			defer func() { <-conn.judged }() // The agent knows why. It may be slow, which must not use up the others' patience.
+		} else if why != nil && !conn.closed.Swap(true) {
 			_ = conn.refuseEnd(conn.TCPConn, why)
 		}
 	}

@@ -446,6 +446,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OG7: `compare` refused a report with a byte order mark](clients/compare-refused-a-byte-order-mark.md)
 - 2027-01-09 [The dashboard misled about Spark's stages](clients/the-dashboard-misled-about-spark.md)
 - 2027-01-09 [OU3: A forward that never ran its command kept the others waiting](clients/a-forward-that-never-ran-kept-others-waiting.md)
+- 2027-01-10 [A write that had just begun failed a Go block](clients/a-write-that-had-just-begun-failed-a-block.md)
 
 ## Streams and files
 
