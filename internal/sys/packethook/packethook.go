@@ -23,6 +23,7 @@ type Hook struct {
 	Egress  bool
 	Program *ebpf.Program // Its type is SchedCLS.
 	Pin     string
+	Ally    string // This is the pin of another program on the same hook, which may run in front.
 }
 
 // ErrDetached says that something else has taken the program off its hook.

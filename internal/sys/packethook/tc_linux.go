@@ -177,8 +177,9 @@ func (tc) inFront(h Hook) (others []ebpf.ProgramID, err error) {
 	if own < 0 {
 		return nil, ErrDetached
 	}
+	ally := Hook{Pin: h.Ally}.handle()
 	for _, filter := range filters[:own] {
-		if filter.Protocol == unix.ETH_P_ALL { // No filter can join a priority that has another protocol.
+		if filter.Protocol == unix.ETH_P_ALL && filter.Handle != ally { // No filter can join a priority that has another protocol.
 			others = append(others, ebpf.ProgramID(filter.Id))
 		}
 	}

@@ -67,9 +67,25 @@ func (tcx) inFront(h Hook) (others []ebpf.ProgramID, err error) {
 		if program.ID == own {
 			return others, nil
 		}
-		others = append(others, program.ID)
+		if program.ID != linkedProgram(h.Ally) {
+			others = append(others, program.ID)
+		}
 	}
 	return nil, ErrDetached
+}
+
+// linkedProgram returns 0 if there is no such link.
+func linkedProgram(pin string) ebpf.ProgramID {
+	pinned, err := link.LoadPinnedLink(pin, nil)
+	if err != nil {
+		return 0
+	}
+	defer pinned.Close()
+	info, err := pinned.Info()
+	if err != nil {
+		return 0
+	}
+	return info.Program
 }
 
 func (tcx) orphans(pins []string) (orphans []string) {

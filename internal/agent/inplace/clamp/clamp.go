@@ -65,6 +65,7 @@ func Open(pins string, interfaces []string, pods string) (*Kernel, error) {
 		err = k.load()
 	}
 	if err == nil {
+		k.inheritGuests()
 		err = errors.Join(k.unreserveAll(), k.attach())
 	}
 	if err == nil {
@@ -150,13 +151,18 @@ func (k *Kernel) openRing() (err error) {
 	if err != nil {
 		return err
 	}
-	fd, err := unix.FcntlInt(uintptr(bell.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	k.ringFile, err = Pollable(bell)
+	return err
+}
+
+// Pollable returns a file that is readable while a ring has records.
+func Pollable(ring *ebpf.Map) (*os.File, error) {
+	fd, err := unix.FcntlInt(uintptr(ring.FD()), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	err = unix.SetNonblock(fd, true)
-	k.ringFile = os.NewFile(uintptr(fd), "bell")
-	return err
+	return os.NewFile(uintptr(fd), "ring"), err
 }
 
 // These start the names of the pinned links to interfaces, and to tracepoints.
@@ -213,6 +219,7 @@ func (k *Kernel) Close() {
 	k.pods.close()
 	k.nat.close()
 	k.holds.close()
+	k.guests.close()
 	if k.ring != nil {
 		k.ring.Close()
 	}

@@ -37,8 +37,6 @@ static __always_inline enum obstacle obstacle_in_segment(struct __sk_buff *skb, 
 	return obstacle_in_options(skb, s->tcp_offset, s->tcp.words >> 4);
 }
 
-static __always_inline bool has_keys(struct tcp_sock *tp) { return IS_SET(tp->md5sig_info) || IS_SET(tp->ao_info); }
-
 // obstacle_asked_for stands in for obstacle_in_segment where the handshake was not seen.
 static __always_inline enum obstacle obstacle_asked_for(struct tcp_sock *tp)
 {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "segment.h"
+#include "state.h"
 
 #define HOP_LIMIT 64
 #define LARGEST_HEADERS 128
@@ -73,8 +74,6 @@ static __always_inline enum purpose take_purpose(struct __sk_buff *skb, struct a
 	*flags = skb->cb[3] >> 8;
 	return skb->cb[3] & 0xff;
 }
-
-static __always_inline __u64 sum_words(void *words, __u32 size) { return (__u32)bpf_csum_diff(NULL, 0, words, size, 0); }
 
 // leaves_checksum_to_card tries a change that the kernel ignores in such a packet.
 static __always_inline bool leaves_checksum_to_card(struct __sk_buff *skb, __u32 at)

@@ -27,8 +27,9 @@ type path struct {
 	all       atomic.Pointer[[]net.Interface] // The host had these at the last look.
 	insisting atomic.Bool
 
-	attaching sync.Mutex              // It guards the fields below.
-	detached  bool                    // An interface has come or gone since the programs were attached.
+	attaching sync.Mutex // It guards the fields below.
+	detached  bool       // An interface has come or gone since the programs were attached.
+	guests    Guests
 	overtaken map[ebpf.ProgramID]bool // The programs have moved in front of these since the last Insist.
 }
 
@@ -146,7 +147,7 @@ func (k *Kernel) hooksOf(device net.Interface, pinPrefix string) (hooks []packet
 			name += "_ip"
 		}
 		pin := filepath.Join(k.pins, fmt.Sprintf("%s%s_%d", pinPrefix, name, device.Index))
-		hooks = append(hooks, packethook.Hook{Device: device, Egress: egress, Program: k.loaded.Programs[name], Pin: pin})
+		hooks = k.withGuest(hooks, name, packethook.Hook{Device: device, Egress: egress, Program: k.loaded.Programs[name], Pin: pin})
 	}
 	return hooks
 }

@@ -18,13 +18,6 @@ static __always_inline __u32 outgoing_interface(struct tcp_sock *tp)
 	return route ? route->dev->ifindex : 0;
 }
 
-static __always_inline __u64 namespace_of(struct tcp_sock *tp) { return ((struct sock *)tp)->__sk_common.skc_net.net->net_cookie; }
-
-static __always_inline __u64 cgroup_of(struct sock *sk)
-{
-	return bpf_core_field_exists(sk->sk_cgrp_data.cgroup) ? sk->sk_cgrp_data.cgroup->kn->id : 0;
-}
-
 static __always_inline bool is_attached(struct tcp_sock *tp, __u32 index)
 {
 	return bpf_map_lookup_elem(&interfaces, &(struct interface){namespace_of(tp), index});

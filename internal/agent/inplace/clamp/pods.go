@@ -48,6 +48,8 @@ type Pod struct {
 	attached atomic.Bool
 	cutOff   atomic.Bool
 	gone     chan struct{}
+
+	hasOldGuests bool
 }
 
 // A podNetwork is the interfaces by which a pod reaches others, and their addresses.
@@ -298,7 +300,9 @@ func (k *Kernel) attachIn(p *Pod) error {
 		}
 	}
 	was := p.latest.Swap(&found)
-	if p.fault == nil && slices.EqualFunc(was.devices, found.devices, func(a, b net.Interface) bool { return a.Index == b.Index }) {
+	isCurrent := p.fault == nil && !p.hasOldGuests
+	p.hasOldGuests = false
+	if isCurrent && slices.EqualFunc(was.devices, found.devices, func(a, b net.Interface) bool { return a.Index == b.Index }) {
 		return nil
 	}
 	if p.holds == nil {

@@ -4,28 +4,13 @@
 
 #pragma once
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <linux/bpf.h>
-#include <linux/if_ether.h>
-#include <linux/in.h>
-#include <linux/ip.h>
-#include <linux/ipv6.h>
-#include <bpf/bpf_core_read.h>
-#include <bpf/bpf_endian.h>
-#include <bpf/bpf_helpers.h>
+#include "basics.h"
 
 #define MAX_CONNS 32768
 #define DEPARTURES 16
 #define LANE_TICKS 16
 #define PORT_TICKS 64
-#define MILLISECOND 1000000ull
-#define SECOND (1000 * MILLISECOND)
 
-// FRESH reads or writes what another core may be using.
-#define FRESH(x) (*(volatile typeof(x) *)&(x))
-
-enum side { EGRESS, INGRESS, SIDES };
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event {
@@ -45,11 +30,6 @@ enum held {
 	HELD_UNHEARD = 16, // The agent waits for a sign of the peer's life, and no segment has come.
 };
 enum obstacle { NO_OBSTACLE, MULTIPATH, SIGNED, IPSEC, REPAIR, UNLISTED_INTERFACE, BYPASSED, TRANSLATED, NO_SLOT, UNKNOWN_HOST };
-
-struct tuple {
-	__u32 local[4], peer[4];
-	__be16 local_port, peer_port;
-};
 
 // A signal is all that one end of a connection tells the other. Each replaces the ones before. It is in network order.
 struct signal {
@@ -190,12 +170,6 @@ struct tag {
 	__u32 number, generation;
 };
 
-struct endpoint {
-	__u32 address[4];
-	__be16 port;
-	__u16 unused;
-};
-
 // This is what the agent and the kernel share besides the slots.
 struct agent {
 	struct budget budgets[STAGES];
@@ -288,9 +262,7 @@ struct {
 	__type(value, struct server);
 } servers SEC(".maps");
 
-// An address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
-// One with OWN_ADDRESS for its port is an address by which the others know this host.
-enum special_port { OWN_ADDRESS = 0xffff };
+// See special_port.
 struct {
 	__uint(type, BPF_MAP_TYPE_HASH);
 	__uint(map_flags, BPF_F_NO_PREALLOC);
@@ -336,32 +308,6 @@ struct {
 	__type(key, __u32);
 	__type(value, char[896]);
 } notes SEC(".maps");
-
-static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
-
-static __always_inline __u32 later(__u32 a, __u32 b) { return after(a, b) ? a : b; }
-
-static __always_inline __u32 earlier(__u32 a, __u32 b) { return after(a, b) ? b : a; }
-
-static __always_inline __s64 least(__s64 a, __s64 b) { return a < b ? a : b; }
-
-static __always_inline __s64 most(__s64 a, __s64 b) { return a > b ? a : b; }
-
-// since is how far a lies beyond b. It is negative if a comes first.
-static __always_inline __s64 since(__u32 a, __u32 b) { return (__s32)(a - b); }
-
-// advance moves a sequence number forwards only, although several cores may hold packets of one connection. It returns by how much.
-static __always_inline __u32 advance(__u32 *seq, __u32 to)
-{
-	for (int try = 0; try < 3; try++) {
-		__u32 was = FRESH(*seq);
-		if (!after(to, was))
-			break;
-		if (__sync_val_compare_and_swap(seq, was, to) == was)
-			return to - was;
-	}
-	return 0;
-}
 
 // find_slot ignores a slot whose socket is gone, since its addresses may now be another connection's.
 static __always_inline struct slot *find_slot(struct tuple *t, __u32 *number)

@@ -11,15 +11,6 @@
 
 #define TRICKLE 16384 // This many bytes a second may pass a limit on receiving.
 
-static __always_inline void lower_window(struct __sk_buff *skb, struct segment *s, __u32 units)
-{
-	if (units >= bpf_ntohs(s->tcp.window))
-		return;
-	__be16 window = bpf_htons(units);
-	bpf_l4_csum_replace(skb, s->tcp_offset + offsetof(struct tcp_header, check), s->tcp.window, window, sizeof window);
-	bpf_skb_store_bytes(skb, s->tcp_offset + offsetof(struct tcp_header, window), &window, sizeof window, 0);
-}
-
 // has_one_unit reports whether just one unit of a window is granted, and all else is acknowledged. TCP's persist timer sends that.
 static __always_inline bool has_one_unit(struct slot *slot, __u32 ack)
 {
