@@ -48,6 +48,7 @@ type update struct {
 	Sending  int64
 	Sent     []sentReading
 	Problems []problem
+	Ledger   Ledger // only at the end
 }
 
 // A problem is an error from another process.
@@ -94,6 +95,7 @@ func (e *Executor) Serve(ctx context.Context, stop func(), drivers io.ReadWriter
 	for _, err := range e.worker.close() {
 		last.Problems = append(last.Problems, problem{err.Error(), errors.Is(err, ErrWrongBytes)})
 	}
+	last.Ledger = e.worker.hosts[e.Host].books.ledger()
 	e.tell(last)
 	return nil
 }

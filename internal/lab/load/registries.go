@@ -23,6 +23,7 @@ func (u *Unscheduled) Admit(context.Context, *workload.Coflow) (Admission, error
 func (*Unscheduled) Finish(ctx context.Context, _ *workload.Coflow, admission Admission) error {
 	select {
 	case <-admission.received:
+		admission.hear()
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

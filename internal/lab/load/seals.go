@@ -67,6 +67,7 @@ func (s *Scheduled) awaitReceivers(ctx context.Context, c *workload.Coflow, admi
 	for late := time.After(watchAfter); ; {
 		select {
 		case <-admission.received:
+			admission.hear()
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -57,6 +57,7 @@ type Part struct {
 	Leader   *Leader `json:",omitempty"` // host 0 watches it
 	Verified coflow.Bytes
 	Machine  Machine
+	Spent    *hostRecord `json:",omitempty"`
 	Problems []string
 	Wrong    bool // one of the problems is about wrong bytes
 
@@ -68,6 +69,7 @@ type Part struct {
 type visit struct {
 	Index    int   `json:"i"`
 	Ticket   int64 `json:"c"`
+	Opened   int64 `json:"o,omitempty"`
 	LastByte int64 `json:"b,omitempty"`
 }
 
@@ -183,12 +185,13 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	part.Run.End = local.ToRun(clock.Now())
 	part.Run.Skew = max(early.RoundTrip, late.RoundTrip) + audit.Grain // half for the readings, half for the line beyond them
 	part.Run.RoundTrip = max(part.Run.RoundTrip, min(early.RoundTrip, late.RoundTrip))
-	s.player.Visits(func(i int, cued, lastByte coflow.Time) {
+	s.player.Visits(func(i int, cued, opened, lastByte coflow.Time) {
 		since := func(at coflow.Time) int64 {
 			return max(0, local.ToRun(at)-start.Origin-t.Workload.Coflows[i].At).Microseconds()
 		}
-		part.Visits = append(part.Visits, visit{i, since(cued), since(lastByte)})
+		part.Visits = append(part.Visits, visit{i, since(cued), since(opened), since(lastByte)})
 	})
+	part.Spent = s.hostRecords(func(at coflow.Time) coflow.Time { return local.ToRun(at) - start.Origin })[roster.Self]
 	time.Sleep(leadIn) // for the agent's record to reach its file
 	return part, s.savePart(part, local, joined, seat)
 }

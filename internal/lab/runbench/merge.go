@@ -76,7 +76,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	w.LeaveOut(first.Absent)
 	stray := func(index int) bool { return index < 0 || index >= len(w.Coflows) }
 	for i, part := range parts {
-		if part.Workload != whole || part.Run.Start != run.Start || i > 0 && part.Host == parts[i-1].Host ||
+		if part.Workload != whole || int(part.Host) >= w.Hosts || part.Run.Start != run.Start || i > 0 && part.Host == parts[i-1].Host ||
 			slices.ContainsFunc(part.Timings, func(t load.Timing) bool { return stray(t.Index) }) ||
 			slices.ContainsFunc(part.Visits, func(v visit) bool { return stray(v.Index) }) {
 			return nil, fmt.Errorf("the part of host %d (%s) is of another workload or run, or is there twice", part.Host, part.Workload)
@@ -95,7 +95,13 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 		return nil, err
 	}
 	timings, handOvers := joinTimings(parts, w)
-	r.sumUp(run, w, timings, findings)
+	hosts := map[coflow.Host]*hostRecord{}
+	for _, part := range parts {
+		if part.Spent != nil {
+			hosts[part.Host] = part.Spent
+		}
+	}
+	r.sumUp(run, w, timings, hosts, findings)
 	r.sumUpFleet(parts, timings, handOvers)
 	r.sumUpUnaffected(w)
 	r.checkVolume()
@@ -195,6 +201,7 @@ func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, ha
 			}
 			l := &last[v.Index]
 			l.Ticket = max(l.Ticket, v.Ticket)
+			l.Opened = max(l.Opened, v.Opened)
 			l.LastByte = max(l.LastByte, v.LastByte)
 		}
 	}
@@ -203,6 +210,7 @@ func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, ha
 		sinceTicket := func(us int64) time.Duration {
 			return time.Duration(max(0, us-owners[t.Index].Ticket)) * time.Microsecond
 		}
+		t.Opened = t.Admitted + sinceTicket(last[t.Index].Opened)
 		t.LastByte = min(t.Admitted+sinceTicket(last[t.Index].LastByte), t.Complete)
 		handOvers = append(handOvers, sinceTicket(last[t.Index].Ticket))
 	}

@@ -35,4 +35,5 @@ func TestHostsThatPlayApartCanUsePlainTCP(t *testing.T) {
 	if r.Err() != nil || all == 0 || r.Verified < all || r.Policy != "tcp-reno" {
 		t.Errorf("%v under %s, with %d of %d bytes checked", r.Err(), r.Policy, r.Verified, all)
 	}
+	checkTimeTable(t, r)
 }

@@ -70,6 +70,7 @@ func check(t *testing.T, r *Result, w *workload.Workload, mustCheck ...string) {
 			t.Errorf("the audit had nothing to look at for %s", promise)
 		}
 	}
+	checkTimeTable(t, r)
 	if t.Failed() {
 		var text strings.Builder
 		r.Print(&text)

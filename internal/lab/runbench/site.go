@@ -54,6 +54,7 @@ func (site Site) attach(s *session, hosts []config.Host) error {
 // carrier makes the clients of the session's hosts. Its jobs register with the administrator's token, each on its tenant's behalf.
 func (site Site) carrier(s *session, hosts []config.Host) (*load.Scheduled, error) {
 	w, own := s.Workload, s.hosts
+	s.cores.followSockets(func(h coflow.Host) string { return site.Socket(hosts[h]) })
 	if len(own) == 0 || own[0] == 0 { // One host does it for all.
 		if err := putHistory(s.ctx, site.Admin, w); err != nil {
 			return nil, err

@@ -28,15 +28,26 @@ func AcceptLocal(conn *net.UnixConn, pool *SharedPool) (*Conn, error) {
 
 // PeerUser returns the user at the other end of a connection, or -1.
 func PeerUser(conn *net.UnixConn) int {
-	user := -1
+	user, _ := peerOf(conn)
+	return user
+}
+
+// PeerProcess returns the process at the other end of a connection, or 0.
+func PeerProcess(conn *net.UnixConn) int {
+	_, pid := peerOf(conn)
+	return pid
+}
+
+func peerOf(conn *net.UnixConn) (user, pid int) {
+	user = -1
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-				user = int(peer.Uid)
+				user, pid = int(peer.Uid), int(peer.Pid)
 			}
 		})
 	}
-	return user
+	return user, pid
 }
 
 // NamespaceOf returns a number that names a socket's network namespace. It is 0 before Linux 5.14.

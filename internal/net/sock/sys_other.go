@@ -62,6 +62,9 @@ func JoinLocal(conn *net.UnixConn, timeout time.Duration) (*Conn, error) {
 // PeerUser cannot tell here.
 func PeerUser(*net.UnixConn) int { return -1 }
 
+// PeerProcess cannot tell here.
+func PeerProcess(*net.UnixConn) int { return 0 }
+
 // NamespaceOf is the same for all sockets here.
 func NamespaceOf(syscall.Conn) uint64 { return 0 }
 
