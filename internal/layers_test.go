@@ -51,6 +51,7 @@ var cores = []string{
 	"internal/sched/home",
 	"internal/sched/host",
 	"internal/sched/host/acklog",
+	"internal/sched/host/ahead",
 	"internal/sched/host/burst",
 	"internal/sched/host/counts",
 	"internal/sched/host/lease",

@@ -336,6 +336,9 @@ func (m *machine) Send(peer coflow.Host, message *wire.Message, out *host.Outbou
 
 // Report implements host.Shell.
 func (m *machine) Report(r *wire.Report) {
+	if m.onReport != nil {
+		m.onReport(r)
+	}
 	m.avoidSilence()
 	if m.leader == nil || m.via == noWay || m.mute > 0 {
 		return

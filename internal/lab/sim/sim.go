@@ -18,6 +18,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
 // The defaults of a Config.
@@ -70,6 +71,8 @@ type Config struct {
 	Record   string                                 // a directory for the record, if any
 	Threads  int                                    // 0 to suit the machine
 	Progress func(virtual time.Duration, ended int) // optional; called now and then
+
+	onReport func(*wire.Report) // is shown each, on its host's thread
 
 	longestTrip   time.Duration // of a healthy path, where an impairment makes that longer than RoundTrip
 	jobRuns       int           // if not 0, it replaces maxRuns

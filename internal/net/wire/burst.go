@@ -16,6 +16,7 @@ type Burst struct {
 	Score            coflow.Bytes
 	// Ports are by side. Open is the most peers that it has had at once. Largest, Buffered, Finished and Stalled are not counted.
 	Ports [2]PortCoflow
+	Waits []Wait // once it is over
 }
 
 // Used is what an application has received outside registered coflows, since the host last said so.
@@ -42,6 +43,7 @@ func (b *Burst) walk(f *fields) {
 	integer(f, 6, &b.Score)
 	nested(f, 7, &b.Ports[coflow.Egress], (*PortCoflow).walk)
 	nested(f, 8, &b.Ports[coflow.Ingress], (*PortCoflow).walk)
+	rows(f, 9, &b.Waits, (*Wait).pack, (*Wait).unpack)
 }
 
 func walkSource(s *coflow.Source, f *fields) {

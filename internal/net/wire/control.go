@@ -29,8 +29,10 @@ type Report struct {
 	LacksGrowth bool
 	// MoreAcks lists the tenants of which some acknowledgements, watermarks or rows have had to wait for a later report.
 	MoreAcks []coflow.Tenant
-	// LastRows are of ended coflows that have moved here since their last row. They are only for people to see, and are not repeated.
+	// LastRows are of ended coflows that have moved here since their last row. They are only for people to see.
 	LastRows []HostCoflow
+	// Waits say who was ahead of those coflows. Each coflow's are together.
+	Waits []Wait
 	// Uncounted lists ended coflows that have moved bytes here which their counts may lack.
 	Uncounted []coflow.ID
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.

@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.Bursts = nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.LastRows = nil
+	r.LastRows, r.Waits = nil, nil
 	r.Used, r.Delays, r.UnsavedAcks = nil, nil, nil
 	return decode(src, r, (*Report).walk)
 }
@@ -57,6 +57,7 @@ func (r *Report) walk(f *fields) {
 	list(f, 95, &r.Delays, (*PathDelay).walk)
 	boolean(f, 97, &r.InPlaceFault)
 	boolean(f, 98, &r.OwesFirstBatch)
+	rows(f, 99, &r.Waits, (*Wait).pack, (*Wait).unpack)
 }
 
 func (t *CoflowTally) walk(f *fields) {

@@ -101,6 +101,7 @@ func (s *sendScheduler) refresh(now coflow.Time, out *Outbound) {
 		}
 	}
 	g.SetWaiting(f, gate.NeedGrant, out.hasUngrantedCredit())
+	s.setHeld(now, &out.flow, out.lacksTurn())
 	mayAsk := out.askState != blocked && out.phase != backingOff && !out.isStuck()
 	g.SetWaiting(f, gate.NeedAsk, mayAsk && out.asked() < min(out.ready, out.offset+s.askWindow(out), f.RankEnds()))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/host/acklog"
+	"github.com/shufflefair/shufflefair/internal/sched/host/ahead"
 	"github.com/shufflefair/shufflefair/internal/sched/host/burst"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/host/outcome"
@@ -61,6 +62,7 @@ type hostCoflow struct {
 type portCoflow struct {
 	wire.PortCoflow // as it is reported
 	gated           gate.Coflow
+	waited          ahead.Coflow
 	outcomes        outcome.Cache
 	regainedAt      map[coflow.Host]coflow.Time // when a flow that had lost that peer last heard from it again
 	hadStream       bool                        // One has ended here. The coflow's completion may wait for that news, unlike a connection's.

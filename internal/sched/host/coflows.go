@@ -7,6 +7,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/ahead"
 	"github.com/shufflefair/shufflefair/internal/sched/host/burst"
 	"github.com/shufflefair/shufflefair/internal/sched/host/counts"
 	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
@@ -32,6 +33,8 @@ type Coflows struct {
 	// This is what remains of forgotten coflows.
 	closed        outcome.Coflows
 	oldDeliveries outcome.Deliveries // also those that an earlier agent has saved
+
+	passed [2]ahead.Port // by side; see waits.go
 
 	gates [2]*gate.Gate // by side
 	terms *lease.Terms

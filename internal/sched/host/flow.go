@@ -53,6 +53,7 @@ type flow struct {
 	readerState readerState
 	napping     bool // the flow is making up for its reader's naps
 	stalled     bool // the reader is absent or has no room
+	held        bool // see waits.go
 	activity    activity
 	doze        doze
 

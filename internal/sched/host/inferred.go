@@ -59,6 +59,7 @@ func (cs *Coflows) placeInferred(now coflow.Time, c *hostCoflow, attained [2]cof
 func (cs *Coflows) reviewInferred(now coflow.Time, c *hostCoflow) {
 	told, capacity := c.ownScore(), cs.terms.Capacity().Over(gate.ReviewPeriod)
 	if ended, ok := c.burst.Record(now, capacity, c.reportedPorts(now)); ok {
+		ended.Waits = cs.takeWaits(now, c)
 		cs.usage.AddBurst(c.source, ended)
 	}
 	c.burst.Ranked(max(c.ports[coflow.Egress].gated.Queue(), c.ports[coflow.Ingress].gated.Queue()), max(told, c.burst.Heard()))

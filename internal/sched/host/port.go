@@ -50,6 +50,7 @@ func (p *hostPort) join(f *flow) {
 // leave takes an ending flow away from the gate.
 func (p *hostPort) leave(now coflow.Time, f *flow) {
 	p.setActivity(now, f, inactive)
+	p.setHeld(now, f, false)
 	p.setBuffered(now, f, 0)
 	if f.gated.Joined() {
 		p.gate.Leave(now, &f.gated)
@@ -136,6 +137,7 @@ func (p *hostPort) advance(now coflow.Time, f *flow, n coflow.Bytes) {
 	f.credit -= n
 	pc.Largest = max(pc.Largest, f.offset)
 	p.moved += n
+	p.coflows.passed[p.side].Passed(&pc.waited, f.Tenant(), n)
 	p.counts.coflows.noteLate(now, f, n)
 	if f.crossesUplink() {
 		p.crossed += n

@@ -43,7 +43,7 @@ func (rp *reporter) takeRows(now coflow.Time, r *wire.Report, counts bool) {
 		case c.id.Standing():
 		case c.state.Ended():
 			rp.tellOutliving(now, r, c)
-			c.tellLastRow(now, r)
+			rp.tellLastRow(now, r, c)
 			r.Marks = rp.counts.keeper.AppendSums(r.Marks, &c.counts, r.Full, true)
 		case paced && !rp.quota.AllowsRows(tenant):
 			if safe := c.told.held || c.told.open && !c.isHeld(); !safe {
@@ -103,8 +103,13 @@ func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	c.told = toldRow{open: c.awaited() > 0, held: held, bytes: c.portBytes()}
 }
 
-func (c *hostCoflow) tellLastRow(now coflow.Time, r *wire.Report) {
-	if !c.told.isLast && c.portBytes() != c.told.bytes {
+// tellLastRow repeats that of a coflow which has waited in a full report, since the last leader may have died before it made its record.
+func (rp *reporter) tellLastRow(now coflow.Time, r *wire.Report, c *hostCoflow) {
+	before := len(r.Waits)
+	if (!c.told.isLast || r.Full) && before < wire.MaxWaits {
+		r.Waits = rp.coflows.appendWaits(r.Waits, now, c, c.id)
+	}
+	if len(r.Waits) > before || !c.told.isLast && c.portBytes() != c.told.bytes {
 		r.LastRows = append(r.LastRows, wire.HostCoflow{Coflow: c.id, Ports: c.reportedPorts(now)})
 	}
 	c.told.isLast = true
