@@ -185,6 +185,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-04 [What runs on separate machines showed](measurements/real-machines.md)
 - 2027-01-08 [Connections in place on separate machines](measurements/in-place-on-separate-machines.md)
 - 2027-01-08 [A thousand hosts in place](measurements/a-thousand-hosts-in-place.md)
+- 2027-01-10 [A thousand hosts in place, again](measurements/a-thousand-hosts-again.md)
 - 2027-01-04 [Bugs that tests found only under load](measurements/tests-on-a-crowded-machine.md)
 - 2027-01-04 [A review by someone new to the code](measurements/reading-it-fresh.md)
 - 2027-01-04 [Every measurement that the documents once reported, commit by commit](measurements/measurements.md)

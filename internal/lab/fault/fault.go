@@ -234,7 +234,7 @@ func (d generator) parse(item string) ([]Fault, error) {
 		return nil, errors.New("the workload has no racks")
 	}
 	var err error
-	f.Start, f.Length, err = parseTimes(when)
+	f.Start, f.Length, err = ParseTimes(when)
 	if err != nil {
 		return nil, err
 	}
@@ -249,7 +249,8 @@ func (d generator) parse(item string) ([]Fault, error) {
 	return []Fault{f}, err
 }
 
-func parseTimes(when string) (start, length time.Duration, err error) {
+// ParseTimes reads start[+length].
+func ParseTimes(when string) (start, length time.Duration, err error) {
 	from, lasting, ends := strings.Cut(when, "+")
 	if start, err = time.ParseDuration(from); err == nil && ends {
 		length, err = time.ParseDuration(lasting)

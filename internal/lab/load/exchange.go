@@ -31,6 +31,9 @@ const (
 	ackDelay    = 30 * time.Millisecond
 	firstRepeat = 2 * ackDelay
 	lastRepeat  = 500 * time.Millisecond
+	// A host gets one repeat for each acknowledgement that it sends, or else one in so long, however many polls await it.
+	// Otherwise a driver that has fallen behind would get more datagrams the further it fell.
+	repeatGap = lastRepeat / 4
 	// stillness is how long a coflow may deliver nothing to a host before its paths are probed.
 	stillness = 250 * time.Millisecond
 )
@@ -57,7 +60,9 @@ type Exchange struct {
 
 	mu       sync.Mutex
 	polls    map[milestone]*poll
-	handed   map[int]bool // It has the coflows that have been handed over to this host.
+	handed   map[int]bool  // It has the coflows that have been handed over to this host.
+	repeatAt []coflow.Time // by host, the earliest time for a repeat to it
+	traffic  Traffic
 	finished bool
 	latest   answer
 	answered coflow.Time
@@ -90,7 +95,7 @@ func NewExchange(ctx context.Context, p *Player, r Roster) (*Exchange, error) {
 	_ = conn.SetReadBuffer(4 << 20) // what is dropped without it is sent again
 	c := &Exchange{
 		player: p, Roster: r, conn: conn, cipher: aead,
-		polls: map[milestone]*poll{}, handed: map[int]bool{},
+		polls: map[milestone]*poll{}, handed: map[int]bool{}, repeatAt: make([]coflow.Time, len(r.Peers)),
 		timekeeper: timekeeper{notBefore: clock.Now() + max(0, time.Until(r.NotBefore)), heartbeats: make([]heartbeat, len(r.Peers))},
 	}
 	p.handOver = func(q handOver) <-chan struct{} { return c.spread(ctx, q) }

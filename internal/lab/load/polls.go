@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -96,25 +97,58 @@ func (c *Exchange) expect(m milestone, hosts []coflow.Host) *poll {
 // poll sends a request to the hosts, and repeats it in the background to those that have not acknowledged it.
 func (c *Exchange) poll(ctx context.Context, m milestone, hosts []coflow.Host, request func() datagram) {
 	p := c.expect(m, hosts)
-	tell := func() bool {
+	tell := func(pick func(*poll, coflow.Time) []coflow.Host) (more bool) {
 		c.mu.Lock()
-		left := slices.Clone(p.left)
+		picked, more := pick(p, clock.Now()), len(p.left) > 0
 		c.mu.Unlock()
-		sealed := c.seal(request())
-		for _, h := range left {
-			c.post(h, sealed)
+		if len(picked) > 0 {
+			sealed := c.seal(request())
+			for _, h := range picked {
+				c.post(h, sealed)
+			}
 		}
-		return len(left) > 0
+		return more
 	}
-	tell()
+	tell(c.pickAll)
 	c.tasks.Go(func() {
-		for wait := firstRepeat; sleep(ctx, wait) && tell(); {
+		// The waits vary, so that one poll does not always take a silent host's turn from another.
+		for wait := firstRepeat; sleep(ctx, wait+rand.N(wait/2)) && tell(c.pickForRepeat); {
 			wait = min(2*wait, lastRepeat)
 		}
 	})
 }
 
+func (c *Exchange) pickAll(p *poll, _ coflow.Time) []coflow.Host {
+	c.traffic.Requests += len(p.left)
+	return slices.Clone(p.left)
+}
+
+func (c *Exchange) pickForRepeat(p *poll, now coflow.Time) (picked []coflow.Host) {
+	for _, h := range p.left {
+		if now >= c.repeatAt[h] {
+			c.repeatAt[h] = now + repeatGap
+			picked = append(picked, h)
+		}
+	}
+	c.traffic.Repeats += len(picked)
+	return picked
+}
+
+// Traffic counts the tickets and words that a player has sent. Many repeats mean that the test bed was losing or delaying them.
+type Traffic struct {
+	Requests int `json:"requests"`
+	Repeats  int `json:"repeats"`
+}
+
+// Traffic may be called at any time.
+func (c *Exchange) Traffic() Traffic {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.traffic
+}
+
 func (c *Exchange) takeAck(from coflow.Host, m milestone) {
+	c.repeatAt[from] = 0
 	p := c.polls[m]
 	if p == nil {
 		return

@@ -126,7 +126,7 @@ func (s *Scheduled) Admit(ctx context.Context, c *workload.Coflow) (Admission, e
 
 // admitConnections registers as a connector does, so that any host may open connections with no leader.
 func (s *Scheduled) admitConnections(ctx context.Context, c *workload.Coflow) (Admission, error) {
-	return s.admit(ctx, c, []string{s.Names[s.Workload.Driver(c.Tenant)]})
+	return s.admit(ctx, c, []string{s.Names[s.Workload.DriverOf(c)]})
 }
 
 func (s *Scheduled) admit(ctx context.Context, c *workload.Coflow, entrances []string) (Admission, error) {

@@ -37,12 +37,18 @@ type Participant struct {
 	// Transports take the coflows in turn. With none, all use streams.
 	Transports []load.Transport
 	PlainTCP   string // If set, no scheduler is used, only TCP with this congestion control.
-	Secret     string
-	NotBefore  time.Time
-	Out        string // takes this host's part of the record
+	// Drivers is on how many hosts each tenant's jobs run their drivers. If it is 0, that grows with the cluster.
+	Drivers   int
+	Secret    string
+	NotBefore time.Time
+	Out       string // takes this host's part of the record
 	// Announce, if set, is told when the run will start, just before it does.
 	Announce func(time.Time)
 }
+
+// hostsPerDriver keeps the coflows of one driver as few in a large cluster as in one of this size. With one driver for each
+// tenant, a host of 1,000 would hand out 280 tickets a second, each to 20 hosts, which no engine's driver does.
+const hostsPerDriver = 48
 
 // A Part is what one host has to say of a run, beside its history and its digest.
 type Part struct {
@@ -51,6 +57,8 @@ type Part struct {
 	Run      record.Run    // by the timekeeper's clock, with this host's Skew
 	Began    time.Time     // by this machine's calendar
 	Absent   []coflow.Host `json:",omitempty"`
+	Drivers  int           // of each tenant
+	Traffic  load.Traffic
 	Timings  []load.Timing
 	Visits   []visit
 	Calls    int     // to the coordinators, while coflows arrived
@@ -124,12 +132,15 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 		return nil, err
 	}
 	joined := clock.Now()
-	part := &Part{Host: roster.Self, Workload: fingerprint(t.Workload), Run: t.describe(record.Real)}
+	own := *t.Workload
+	own.Drivers = cmp.Or(seat.Drivers, max(1, own.Hosts/hostsPerDriver))
+	t.Workload = &own
+	part := &Part{Host: roster.Self, Drivers: own.Drivers, Workload: fingerprint(t.Workload), Run: t.describe(record.Real)}
 	part.Run.Capacity = site.capacity(t.Workload)
 	if seat.PlainTCP != "" {
 		part.Run.Policy, part.Unscheduled = "tcp-"+seat.PlainTCP, true
 	}
-	roster.Secret += fmt.Sprint(part.Workload, part.Run.Policy, seat.Transports, t.Fetching)
+	roster.Secret += fmt.Sprint(part.Workload, part.Run.Policy, seat.Transports, t.Fetching, part.Drivers)
 	s := newSession(ctx, t, roster.Self)
 	pool, err := s.takeSeat(site, seat, hosts)
 	if err != nil {
@@ -178,6 +189,7 @@ func Join(ctx context.Context, t Trial, site Site, seat Participant) (*Part, err
 	part.Machine.attribute(spent, s.cpuOf(nil), clock.Now()-origin)
 	part.Problems, part.Wrong = describeProblems(s.close())
 	part.Timings = s.player.Timings()
+	part.Traffic = exchange.Traffic()
 	part.Verified = s.player.Progress().Verified
 
 	early, late := exchange.Readings()

@@ -24,13 +24,16 @@ import (
 type Fleet struct {
 	Absent []coflow.Host `json:"absent,omitempty"` // they never joined, and their flows were left out
 	Lost   []coflow.Host `json:"lost,omitempty"`   // they joined, and left no part
-	// Unaffected is the slowdown of the small coflows that needed none of those. The others, unfinished, soon make the report's own infinite.
+	// Unaffected is the slowdown of the small coflows that needed none of those, nor one that was cut off. The others soon make the report's own infinite.
 	Unaffected report.Summary `json:"small_slowdown_without_lost_hosts,omitzero"`
 	// HandOverMS is how long a small coflow's ticket took to reach the last of its hosts.
 	HandOverMS report.Summary `json:"small_hand_over_ms"`
 	// Slowdown is the small coflows' with that and the generator's lateness taken off. It errs low, since the last host to
 	// get the ticket need not be the last to finish.
 	Slowdown report.Summary `json:"small_slowdown_less_generator"`
+	// Datagrams are the tickets and words that the generators sent each other.
+	Datagrams load.Traffic `json:"datagrams"`
+	Drivers   int          `json:"drivers"` // of each tenant
 
 	// These are over the hosts.
 	ClockMS        report.Summary `json:"clock_doubt_ms"`
@@ -44,8 +47,10 @@ func (f *Fleet) print(w io.Writer) {
 		middleAndTail(f.HandOverMS, 1), middleAndTail(f.Slowdown, 1))
 	fmt.Fprintf(w, "Over the hosts, p50 / p99: busy %s%% in the busiest second, stolen %s%%, the generator %s%% of a core, clocks in doubt by %s ms.\n",
 		middleAndTail(f.PeakBusy, 100), middleAndTail(f.Stolen, 100), middleAndTail(f.GeneratorCores, 100), middleAndTail(f.ClockMS, 1))
-	if len(f.Lost) > 0 {
-		fmt.Fprintf(w, "The small coflows that needed no lost host had a slowdown of %s.\n", middleAndTail(f.Unaffected, 1))
+	fmt.Fprintf(w, "Each tenant's drivers ran on %d of the hosts. The generators sent %d tickets and words, and %d repeats of them.\n",
+		f.Drivers, f.Datagrams.Requests, f.Datagrams.Repeats)
+	if f.Unaffected != (report.Summary{}) {
+		fmt.Fprintf(w, "The small coflows that needed no host that was lost or cut off had a slowdown of %s.\n", middleAndTail(f.Unaffected, 1))
 	}
 }
 
@@ -66,13 +71,14 @@ func LoadParts(dir string) (parts []*Part, err error) {
 	return parts, err
 }
 
-// Merge makes one record and one result of the parts under dir. The faults are those that were injected from outside.
+// Merge makes one record and one result of the parts under dir. The faults and the cuts are those that were injected from outside.
 // It takes the flows of absent hosts out of the workload, as the run did.
-func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault) (*Result, error) {
+func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault, cuts ...Cut) (*Result, error) {
 	first := parts[0]
 	whole := fingerprint(w)
 	run := first.Run
-	r := &Result{Faults: faults, Began: first.Began, Leader: first.Leader, Fleet: &Fleet{Absent: first.Absent}}
+	r := &Result{Faults: faults, Began: first.Began, Leader: first.Leader, Fleet: &Fleet{Absent: first.Absent, Drivers: max(1, first.Drivers)}}
+	w.Drivers = first.Drivers
 	w.LeaveOut(first.Absent)
 	stray := func(index int) bool { return index < 0 || index >= len(w.Coflows) }
 	for i, part := range parts {
@@ -87,7 +93,13 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 		r.take(part)
 	}
 	r.tellOfMissing(parts, w.Hosts)
-	if err := errors.Join(run.Save(dir), injected(faults, run.Start).Save(dir, "faults")); err != nil {
+	history := injected(faults, run.Start)
+	missed := slices.Clone(r.Fleet.Lost)
+	for _, cut := range cuts {
+		history.Faults = append(history.Faults, cut.effects(run.Start, w.Hosts)...)
+		missed = append(missed, cut.Hosts...)
+	}
+	if err := errors.Join(run.Save(dir), history.Save(dir, "faults")); err != nil {
 		return nil, err
 	}
 	findings, err := r.auditParts(dir, parts)
@@ -103,7 +115,7 @@ func Merge(dir string, parts []*Part, w *workload.Workload, faults []fault.Fault
 	}
 	r.sumUp(run, w, timings, hosts, findings)
 	r.sumUpFleet(parts, timings, handOvers)
-	r.sumUpUnaffected(w)
+	r.sumUpUnaffected(w, missed)
 	r.checkVolume()
 	return r, r.Save(dir)
 }
@@ -131,6 +143,8 @@ func (r *Result) auditParts(dir string, parts []*Part) (findings report.Findings
 
 func (r *Result) take(part *Part) {
 	r.Verified += part.Verified
+	r.Fleet.Datagrams.Requests += part.Traffic.Requests
+	r.Fleet.Datagrams.Repeats += part.Traffic.Repeats
 	if part.Machine.PeakBusy >= r.Machine.PeakBusy {
 		r.Machine = part.Machine
 	}
@@ -196,7 +210,7 @@ func joinTimings(parts []*Part, w *workload.Workload) (timings []load.Timing, ha
 	for _, part := range parts {
 		timings = append(timings, part.Timings...)
 		for _, v := range part.Visits {
-			if w.Driver(w.Coflows[v.Index].Tenant) == part.Host {
+			if w.DriverOf(&w.Coflows[v.Index]) == part.Host {
 				owners[v.Index] = v
 			}
 			l := &last[v.Index]
@@ -242,16 +256,16 @@ func (r *Result) sumUpFleet(parts []*Part, timings []load.Timing, handOvers []ti
 	f.Stolen = overHosts(func(p *Part) float64 { return p.Machine.Stolen })
 }
 
-func (r *Result) sumUpUnaffected(w *workload.Workload) {
-	if len(r.Fleet.Lost) == 0 {
+func (r *Result) sumUpUnaffected(w *workload.Workload, missed []coflow.Host) {
+	if len(missed) == 0 {
 		return
 	}
 	lost := func(f workload.Flow) bool {
-		return slices.Contains(r.Fleet.Lost, f.Src) || slices.Contains(r.Fleet.Lost, f.Dst)
+		return slices.Contains(missed, f.Src) || slices.Contains(missed, f.Dst)
 	}
 	var slowdowns []float64
 	for i, o := range r.Outcomes {
-		if r.Size(o) == report.Sizes[0] && !slices.ContainsFunc(w.Coflows[i].Flows, lost) {
+		if c := &w.Coflows[i]; r.Size(o) == report.Sizes[0] && !slices.Contains(missed, w.DriverOf(c)) && !slices.ContainsFunc(c.Flows, lost) {
 			slowdowns = append(slowdowns, r.Slowdown(o))
 		}
 	}

@@ -1,7 +1,6 @@
 package runbench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -24,6 +23,9 @@ type Site struct {
 	// Socket is where jobs reach the agent of a host on this machine.
 	Socket   func(host config.Host) string
 	Headroom float64 // as in a Testbed
+	// TenantTokens are by name. The jobs of a tenant that has none here use the administrator's token. A home fetches no
+	// quota ahead for that, so their first registrations wait for the leader's commit.
+	TenantTokens map[string]string
 }
 
 // hosts are those with the workload's numbers.
@@ -51,7 +53,7 @@ func (site Site) attach(s *session, hosts []config.Host) error {
 	return s.makePlayer(carrier)
 }
 
-// carrier makes the clients of the session's hosts. Its jobs register with the administrator's token, each on its tenant's behalf.
+// carrier makes the clients of the session's hosts. It has an agent's only for the tenants whose jobs it drives.
 func (site Site) carrier(s *session, hosts []config.Host) (*load.Scheduled, error) {
 	w, own := s.Workload, s.hosts
 	s.cores.followSockets(func(h coflow.Host) string { return site.Socket(hosts[h]) })
@@ -69,8 +71,16 @@ func (site Site) carrier(s *session, hosts []config.Host) (*load.Scheduled, erro
 			context.AfterFunc(s.ctx, func() { jobs.Close() })
 		}
 	}
-	for i := range w.Tenants {
-		carrier.Tenants = append(carrier.Tenants, cmp.Or(carrier.Agents[w.Driver(i)], site.Admin))
+	carrier.Tenants = slices.Repeat([]*client.Client{site.Admin}, len(w.Tenants))
+	for i := range w.Coflows {
+		c := &w.Coflows[i]
+		if home := carrier.Agents[w.DriverOf(c)]; home != nil && carrier.Tenants[c.Tenant] == site.Admin {
+			if token := site.TenantTokens[w.Tenants[c.Tenant].Name]; token != "" {
+				home = home.As(token)
+				context.AfterFunc(s.ctx, func() { home.Close() })
+			}
+			carrier.Tenants[c.Tenant] = home
+		}
 	}
 	return carrier, nil
 }

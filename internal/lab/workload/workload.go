@@ -7,6 +7,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -27,6 +28,9 @@ type Workload struct {
 	Coflows []Coflow // in order of arrival
 	// Until, if it is not 0, cuts a run short. Such a run is judged by the tenants' shares.
 	Until time.Duration
+	// Drivers is on how many hosts each tenant's jobs run their drivers; 0 stands for one. No file holds it, and only a run
+	// on many machines sets it.
+	Drivers int
 }
 
 // A Tenant owns coflows.
@@ -246,4 +250,12 @@ func (w *Workload) ScaleDown(factor float64) {
 // Driver returns the host on which a tenant's jobs run their drivers, and so the home of its coflows.
 func (w *Workload) Driver(tenant int) coflow.Host {
 	return coflow.Host(tenant * w.Hosts / len(w.Tenants))
+}
+
+// DriverOf returns the host of a coflow's driver. The hosts are cut into as many equal ranges as a tenant has drivers, each
+// tenant has one in every range, and the coflow's name picks the range.
+func (w *Workload) DriverOf(c *Coflow) coflow.Host {
+	ranges := max(1, w.Drivers)
+	picked := int(crc32.ChecksumIEEE([]byte(c.ID)) % uint32(ranges))
+	return coflow.Host((picked*w.Hosts + int(w.Driver(c.Tenant))) / ranges)
 }

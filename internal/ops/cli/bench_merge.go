@@ -21,6 +21,7 @@ Afterwards DIR is a record like any other, for audit and compare.`,
 		Args: cobra.ExactArgs(2),
 	}
 	list := cmd.Flags().String("faults", "", "the `list` of faults that you injected, timed from the run's start, such as kill-leader@13s+2s,kill-agent:7@20s")
+	cutList := cmd.Flags().StringSlice("cut", nil, "the `hosts` that you cut off from all other hosts and the coordinators, and when, such as 40-79@20s+10s")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		const mostMembers = 5
@@ -37,7 +38,14 @@ Afterwards DIR is a record like any other, for audit and compare.`,
 		if err != nil {
 			return badInput(err)
 		}
-		result, err := runbench.Merge(args[1], parts, w, faults)
+		cuts := make([]runbench.Cut, len(*cutList))
+		for i, text := range *cutList {
+			cuts[i], err = runbench.ParseCut(text, w.Hosts)
+			if err != nil {
+				return badInput(err)
+			}
+		}
+		result, err := runbench.Merge(args[1], parts, w, faults, cuts...)
 		if err != nil {
 			return badInput(err)
 		}
