@@ -166,6 +166,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A dead agent is no worse than an expired lease](decisions/a-dead-agent-is-an-expired-lease.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)
 - 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
+- 2027-01-10 [A request goes first, whatever its coflow's rank](decisions/requests-go-first.md)
 - 2027-01-10 [Weights that divide, minimums, caps and urgency](decisions/weights-that-divide.md)
 - 2027-01-10 [Who was really ahead](decisions/who-was-ahead.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)

@@ -203,11 +203,11 @@ func (f *flow) usable(s lane.Stage) coflow.Bytes {
 	return 0
 }
 
-// usefulLimit rounds a new limit up to what TCP can use. One that covers all ready bytes by the flow's ordinary rank
-// includes the standing grant.
+// usefulLimit rounds a new limit up to what TCP can use. One that covers all ready bytes by the flow's ordinary rank,
+// or a small coflow's short message, includes the standing grant.
 func (f *flow) usefulLimit(to coflow.Bytes) coflow.Bytes {
 	to = min(max(to, f.offset+f.least()), f.ready)
-	if to == f.ready && f.gated.RankEnds() == math.MaxInt64 {
+	if to == f.ready && (f.gated.RankEnds() == math.MaxInt64 || f.lane.short > 0 && f.lane.terms.Urgent) {
 		to += f.lane.allowed
 	}
 	return to

@@ -490,3 +490,27 @@ func TestAnOvercrowdedPortRefusesOnlyNewCoflowsOfTheCrowdsTenant(t *testing.T) {
 		t.Errorf("refused: a new coflow %v, one that waits %v, another tenant's %v", fresh, waiting, other)
 	}
 }
+
+// A request's own coflow waits for it in the other direction, and so does the next claim of its connection.
+func TestRequestsOfALargeCoflowPassAFullPortButAStreamOfThemDoesNot(t *testing.T) {
+	s := newLaneNet(t, 3)
+	s.connect(large(1), 2, 1, coflow.GB)
+	s.connect(large(1), 0, 2, coflow.GB)
+	l := s.connect(coflow.Ticket{Coflow: 2, Weight: 1, Inherited: 100 * coflow.GB}, 0, 1, 0)
+	s.carry(20*ms, 1)
+	for _, n := range []coflow.Bytes{longestRequest, 20, 1} {
+		l.Ready += n
+		s.carry(2*ms, 1)
+		if l.Moved < l.Ready {
+			t.Fatalf("a request of %v has waited", n)
+		}
+	}
+	before := l.Moved
+	for range 50 {
+		l.Ready = max(l.Ready, l.Moved+longestRequest)
+		s.carry(ms/2, 1)
+	}
+	if passed := l.Moved - before; passed > shortMessage+(port*shortShare).Over(25*ms) {
+		t.Errorf("%v of requests have passed", passed)
+	}
+}

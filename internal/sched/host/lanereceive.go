@@ -96,7 +96,7 @@ func (s *creditScheduler) creditLane(now coflow.Time, in *Inbound) (opens coflow
 		g.SetWaiting(f, gate.NeedGrant, false)
 		return now
 	case probe:
-		most = in.ready
+		most = max(most, in.ready)
 	case s.floodsPath(now, in.peer):
 		g.SetWaiting(f, gate.NeedGrant, false) // Each review tries again.
 		return now

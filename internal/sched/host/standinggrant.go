@@ -32,6 +32,8 @@ const (
 	sharedMessagePool = 10 * time.Millisecond
 	// shortMessage is the size of a standing grant in messageTier, and of the longest message that favourShortMessage helps.
 	shortMessage = 64 << 10
+	// longestRequest replaces that for a flow of a registered coflow.
+	longestRequest = 4 << 10
 	// A lane that has not moved for standingIdle gives way to those that lack a standing grant.
 	standingIdle = time.Second
 
@@ -138,17 +140,16 @@ func (a *standingAccount) review(now coflow.Time, f *flow) (recall bool) {
 	return recall
 }
 
-// favourShortMessage lets a short message of a standing coflow go first, as a probe. Such a coflow may rank last, and has
-// the calls of programs that never asked to be scheduled.
+// favourShortMessage lets a short message go first, as a probe, whatever its coflow's rank.
 func (a *standingAccount) favourShortMessage(now coflow.Time, f *flow) {
-	l := f.lane
-	if f.ready == f.offset || !f.Key.Coflow.Standing() {
+	l, longest := f.lane, a.longestShortMessage(f)
+	if f.ready == f.offset || longest == 0 {
 		l.messageFrom, l.short, l.isLong = f.offset, 0, false
 		return
 	}
 	more := f.ready - max(l.Limits[lane.Granting(f.side)], l.shortTo, f.offset)
 	if more > 0 && !l.isLong {
-		l.isLong = f.ready-l.messageFrom > shortMessage || !a.payForShortMessage(now, f, more)
+		l.isLong = f.ready-l.messageFrom > longest || !a.payForShortMessage(now, f, more)
 		if !l.isLong {
 			l.shortTo = f.ready
 			l.short += more
@@ -158,6 +159,19 @@ func (a *standingAccount) favourShortMessage(now coflow.Time, f *flow) {
 	if l.short > 0 {
 		a.gate.ProbeFor(now, &f.gated, f.Peer, l.shortTo-f.offset)
 	}
+}
+
+// longestShortMessage is generous to a standing coflow, which has the calls of programs that never asked to be scheduled.
+// A registered coflow's are requests and answers. They take nothing from the port, but the bytes in the other direction wait for them,
+// and so does the next claim of a pooled connection. See journal/decisions/requests-go-first.md.
+func (a *standingAccount) longestShortMessage(f *flow) coflow.Bytes {
+	switch {
+	case f.Key.Coflow.Standing():
+		return shortMessage
+	case !a.terms.Rules().Promises():
+		return 0
+	}
+	return longestRequest
 }
 
 // payForShortMessage takes n bytes from two token buckets, the lane's and its tenant's, if both have them.
