@@ -23,6 +23,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -77,6 +78,7 @@ type call struct {
 	pass       string          // in an agent's own call, what stands in the token's place
 	generation *uint64         // of an administrator's call, if it carries one
 	id         uint64          // shared by all copies of an administrator's call, or 0
+	news       *home.News      // if set, takes what the commit of a registration says to its home
 }
 
 type (

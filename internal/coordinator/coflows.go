@@ -41,7 +41,7 @@ type method[Request any] func(call, *Request, reply) (abandon func())
 // await runs a method for an HTTP handler, and blocks the handler's goroutine until the outcome is known.
 func await[Request any](ctx context.Context, start method[Request], request *Request) (registry.Coflow, error) {
 	done := make(chan outcome, 1)
-	abandon := start(callOf(ctx), request, func(found registry.Coflow, err error) { done <- outcome{found, err} })
+	abandon := start(callOf(ctx), request, func(found registry.Coflow, err error) { done <- outcome{coflow: found, err: err} })
 	select {
 	case o := <-done:
 		return o.coflow, o.err
@@ -56,18 +56,28 @@ func await[Request any](ctx context.Context, start method[Request], request *Req
 // readOrWrite answers from the registry where it can, so that retries, refusals and mistakes cost no write. Such an answer
 // is read again once the leadership is confirmed, which makes it linearizable.
 func (c call) readOrWrite(done reply, look lookUp) {
-	if _, command, _ := c.term.state.lookUp(look); command != nil {
-		c.write(command, done)
-		return
-	}
+	c.term.state.consult(look, func(_ registry.Coflow, command registry.Command, _ error) {
+		if command != nil {
+			c.write(command, done)
+		} else {
+			c.readAgain(done, look)
+		}
+	})
+}
+
+func (c call) readAgain(done reply, look lookUp) {
 	c.term.checks.after(func(err error) {
 		if err != nil {
 			done(registry.Coflow{}, err)
-		} else if found, command, err := c.term.state.lookUp(look); command == nil {
-			done(found, err)
-		} else {
-			c.write(command, done)
+			return
 		}
+		c.term.state.consult(look, func(found registry.Coflow, command registry.Command, err error) {
+			if command != nil {
+				c.write(command, done)
+			} else {
+				done(found, err)
+			}
+		})
 	})
 }
 
@@ -120,6 +130,9 @@ func (c call) submit(command registry.Command, done reply) {
 func (c call) submitNow(command registry.Command, done reply) {
 	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
 		o, _ := result.(outcome)
+		if c.news != nil {
+			*c.news = o.news
+		}
 		done(o.coflow, cmp.Or(err, o.err))
 	}})
 }
@@ -141,12 +154,12 @@ func (c call) tenant(s *registry.Setup, name string) (coflow.Tenant, error) {
 }
 
 func (s coflowService) Register(ctx context.Context, request *apiv1.RegisterRequest) (*apiv1.RegisterResponse, error) {
-	return s.registered(await(ctx, call.register, request))
+	return callOf(ctx).registered(await(ctx, call.register, request))
 }
 
-func (c *Coordinator) registered(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
-	shown, err := c.showWithTicket(found, err)
-	return &apiv1.RegisterResponse{Coflow: shown, News: c.news(found.Tenant, found.ID)}, err
+func (c call) registered(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
+	shown, err := c.term.showWithTicket(found, err)
+	return &apiv1.RegisterResponse{Coflow: shown, News: c.newsOf(found)}, err
 }
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
@@ -252,7 +265,13 @@ func (c call) seal(request *apiv1.SealRequest, done reply) (abandon func()) {
 	if request.Wait != nil {
 		w = &waiter{coflow: id, maxDelay: maxDelay}
 	}
-	return c.afterRedemption(id, true, done, func() func() { return c.writeSeal(seal, w, done) })
+	inSteps := func() (abandon func()) {
+		return c.afterRedemption(id, true, done, func() func() { return c.writeSeal(seal, w, done) })
+	}
+	if request.Received && request.AcceptBroken && len(flows) == 0 {
+		return c.sealToEnd(seal, w != nil, done, inSteps)
+	}
+	return inSteps()
 }
 
 // writeSeal also starts the wait that goes with the seal, if there is one.
@@ -294,9 +313,9 @@ func (c call) startWaitWithSeal(w *waiter, done reply) (_ reply, abandon func())
 			done(sealed.coflow, sealed.err)
 		}
 	}
-	abandon = c.startWait(w, func(found registry.Coflow, err error) { waited = outcome{found, err}; join() })
+	abandon = c.startWait(w, func(found registry.Coflow, err error) { waited = outcome{coflow: found, err: err}; join() })
 	return func(found registry.Coflow, err error) {
-		sealed = (outcome{found, err})
+		sealed = outcome{coflow: found, err: err}
 		if err != nil {
 			abandon()
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -47,6 +48,7 @@ func (a *apiServer) fastPath(slot *connlimit.Slot, from string) rpc.FastPath {
 
 func (c call) startRegistration(request *wire.Call, answer rpc.Answer) (abandon func(), taken bool) {
 	var homesTicket string
+	c.news = new(home.News)
 	start := func(c call, r *apiv1.RegisterRequest, done reply) func() {
 		if len(r.KeyProof) > 0 && len(r.ProvisionalTicket) <= trust.MaxTicket {
 			homesTicket = r.ProvisionalTicket
@@ -54,7 +56,7 @@ func (c call) startRegistration(request *wire.Call, answer rpc.Answer) (abandon 
 		return c.register(r, done)
 	}
 	return startFastCall(c, request, answer, start, func(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
-		return c.term.redeemedByHome(homesTicket, found, err)
+		return c.redeemedByHome(homesTicket, found, err)
 	})
 }
 

@@ -135,6 +135,19 @@ func (t *term) noteTurnover() {
 func (c *Coordinator) news(tenant coflow.Tenant, id coflow.ID) *apiv1.QuotaNews {
 	var news home.News
 	c.state.read(func(r *registry.Registry) { news = r.News(arrivalNow(), tenant, id) })
+	return showNews(news)
+}
+
+// newsOf a coflow that the call has registered needs no lock, if that took a commit.
+func (c call) newsOf(found registry.Coflow) *apiv1.QuotaNews {
+	if c.news == nil || c.news.Clock == 0 {
+		return c.term.news(found.Tenant, found.ID)
+	}
+	c.news.Clock = max(c.news.Clock, arrivalNow())
+	return showNews(*c.news)
+}
+
+func showNews(news home.News) *apiv1.QuotaNews {
 	return &apiv1.QuotaNews{Recalled: news.Recalled, Clock: uint64(news.Clock), Turnover: news.Turnover}
 }
 

@@ -64,14 +64,14 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 }
 
 // redeemedByHome is like registered, but signs no ticket if the home's own says as much.
-func (c *Coordinator) redeemedByHome(ticket string, found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
+func (c call) redeemedByHome(ticket string, found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
 	own, _ := trust.ReadTicket(ticket) // A bad one names no coflow.
 	if err != nil || found.State != coflow.Active || own.Coflow != found.ID || own.Turnover != uint32(found.Turnover) {
 		return c.registered(found, err)
 	}
-	shown, _ := c.show(found, nil)
+	shown, _ := c.term.show(found, nil)
 	shown.Ticket = ticket
-	return &apiv1.RegisterResponse{Coflow: shown, News: c.news(found.Tenant, found.ID)}, nil
+	return &apiv1.RegisterResponse{Coflow: shown, News: c.newsOf(found)}, nil
 }
 
 // submitRedemption lets the coflow's seal follow at once, so that the two share a commit.

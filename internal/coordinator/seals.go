@@ -7,10 +7,49 @@ package coordinator
 // The planner's lock is taken on a goroutine that holds no other.
 
 import (
+	"context"
+	"errors"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
+
+// sealToEnd takes an engine's seal, which as a rule ends its coflow in its own commit. That needs one look-up and no waiter. Any
+// other case, such as a repeat or a coflow with further callers, goes on inSteps.
+func (c call) sealToEnd(seal registry.Seal, waits bool, done reply, inSteps func() (abandon func())) (abandon func()) {
+	abandoned, abandon := context.WithCancel(context.Background())
+	goOn := func() {
+		if abandon := inSteps(); abandon != nil {
+			context.AfterFunc(abandoned, abandon)
+		}
+	}
+	redeeming := c.term.isRedeeming(seal.Coflow)
+	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, err := r.CheckSeal(seal)
+		if err == nil && !found.Sealed {
+			return found, seal, nil
+		}
+		if tenant, unredeemed := r.Unredeemed(seal.Coflow); redeeming && unredeemed && c.by.Owns(tenant) && errors.Is(err, registry.ErrNotFound) {
+			return found, seal, nil // The registration is ahead of the seal in the log.
+		}
+		return found, nil, err
+	}
+	c.term.state.consult(look, func(_ registry.Coflow, command registry.Command, _ error) {
+		if command == nil {
+			goOn()
+			return
+		}
+		c.write(command, func(found registry.Coflow, err error) {
+			if err == nil && waits && !found.State.Ended() {
+				go goOn() // This may be the log's goroutine.
+			} else {
+				done(found, err)
+			}
+		})
+	})
+	return abandon
+}
 
 // A vouchedSeal waits for the planner's finding.
 type vouchedSeal struct {

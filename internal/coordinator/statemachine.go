@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/sched/home"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -26,6 +27,7 @@ type stateMachine struct {
 	written  atomic.Pointer[chan struct{}] // closed by the end of the latest write; see registrylock.go
 	changing sync.Mutex                    // comes before mu, for whoever needs the registry alone
 	mu       sync.RWMutex
+	waiting  batches[consultation]
 	registry *registry.Registry
 	observer observer // nil unless this member leads
 	broken   error    // An entry could not be read, so no later one may be applied.
@@ -42,6 +44,7 @@ type observer interface {
 type outcome struct {
 	coflow registry.Coflow
 	err    error
+	news   home.News // for the home of a coflow that this member has just registered as the leader
 }
 
 func newStateMachine(reconfigured func(), halt func(error)) *stateMachine {
@@ -83,6 +86,12 @@ func (m *stateMachine) apply(index uint64, d decodedEntry) (o outcome) {
 	}
 	m.clockJumps.see(d.now, clock.Now())
 	o.coflow, o.err = m.registry.Apply(d.now, d.command)
+	switch d.command.(type) {
+	case registry.Register, registry.Redeem:
+		if m.observer != nil && o.err == nil {
+			o.news = m.registry.News(1, o.coflow.Tenant, o.coflow.ID)
+		}
+	}
 	m.publish()
 	return o
 }
@@ -182,12 +191,6 @@ func (m *stateMachine) search(q registry.Query) *registry.Search {
 func (m *stateMachine) cursorOf(by registry.Caller, number uint64) (c registry.Cursor, err error) {
 	m.read(func(r *registry.Registry) { c, err = r.CursorOf(by, number) })
 	return c, err
-}
-
-func (m *stateMachine) lookUp(look lookUp) (registry.Coflow, registry.Command, error) {
-	m.lockForReading()
-	defer m.mu.RUnlock()
-	return look(m.registry)
 }
 
 // maxForgotten takes a few milliseconds. After a change of leader, a large cluster has a minute's coflows to forget.

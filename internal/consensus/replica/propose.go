@@ -156,8 +156,12 @@ func (r *Replica) feed() {
 		}
 		var refused []*Proposal
 		var reason error
-		r.step(func(node *consensus.Node, now time.Duration) { refused, reason = r.admit(node, now) })
+		var full bool
+		r.step(func(node *consensus.Node, now time.Duration) { full, refused, reason = r.admit(node, now) })
 		fail(refused, reason)
+		if full { // Waiting would not make the next one larger.
+			continue
+		}
 		batches.Gap = max(batchGap, time.Duration(r.batchGap.Load()))
 		if wait := batches.Take(time.Since(r.started)); wait > 0 && !clock.Pause(r.ctx, wait) {
 			return
@@ -165,13 +169,13 @@ func (r *Replica) feed() {
 	}
 }
 
-// admit gives the node as many proposals as there is room for, and returns any that must be refused.
-func (r *Replica) admit(node *consensus.Node, now time.Duration) (refused []*Proposal, reason error) {
+// admit gives the node as many proposals as there is room for, and returns whether that was a full batch, and any that must be refused.
+func (r *Replica) admit(node *consensus.Node, now time.Duration) (full bool, refused []*Proposal, reason error) {
 	switch err := node.Writable(); {
 	case errors.Is(err, consensus.ErrChanging):
-		return nil, nil
+		return false, nil, nil
 	case err != nil:
-		return r.queue.take(2 * maxWaiting), err
+		return false, r.queue.take(2 * maxWaiting), err
 	}
 	var admitted []*Proposal
 	var entries [][]byte
@@ -199,7 +203,7 @@ func (r *Replica) admit(node *consensus.Node, now time.Duration) (refused []*Pro
 	if len(refused) > 0 || room > maxBatch { // The log has room for more.
 		r.queue.resume()
 	}
-	return refused, ErrNotLeader
+	return len(admitted) == maxBatch, refused, ErrNotLeader
 }
 
 // track remembers proposals that have just entered the log in a row, so that they are answered.
