@@ -95,6 +95,7 @@ func (a *Agent) restoreAcks(inMemory string) {
 	a.core.Counts.Restore(clock.Now(), saved.Marks)
 	a.core.RestoreAcks(clock.Now(), saved.Acks)
 	a.core.RestoreUsage(clock.Now(), usage.Kept{Saved: saved.Use})
+	a.core.Book().DoubtEarlierAgent(true) // The disk lags. Only a kernel that has kept the book knows better.
 }
 
 func newAcksWriter(owner acks.Owner, lp *loop) *acksWriter {

@@ -23,6 +23,12 @@ type Source struct {
 // MaxApplication is the most bytes in the name of a Source's application.
 const MaxApplication = 64
 
+// NoTenant is a number that the registry never reaches.
+const NoTenant = ^Tenant(0)
+
+// LostRecords is an application of NoTenant. Its row in the ledger has no bytes, but counts how often a host may have lost some.
+const LostRecords = "(lost records)"
+
 // Ticket is what the source's flows are scheduled by. Every host derives the same one, so no coordinator is needed.
 func (s Source) Ticket(weight float64) Ticket {
 	return Ticket{Coflow: s.ID(), Tenant: s.Tenant, Weight: weight}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -79,10 +80,22 @@ func (m *usageMeter) add(all []wire.Used, forks coflow.Forks, batch registry.Use
 		if u.Branch != forks.OfTenant(u.Tenant) {
 			u.Bytes = 0 // Its batch must still reach the log, or the host would repeat it for ever.
 		}
-		if _, known := m.unsaved[key]; !known && len(m.unsaved) >= maxUnsaved {
+		if _, known := m.unsaved[key]; !known && len(m.unsaved) >= maxUnsaved && u.Application != coflow.LostRecords {
 			key.Application = registry.OtherApplications
 		}
 		m.unsaved[key] += u.Bytes
+	}
+}
+
+// noteRemovals has the ledger say that it may lack the last bytes of hosts that have gone without a drain.
+func (m *usageMeter) noteRemovals(before, after *registry.Setup, hosts []coflow.Host) {
+	for _, id := range hosts {
+		h, was := before.Host(id)
+		if _, is := after.Host(id); was && !is && (!h.Draining || h.Expired()) {
+			loss := wire.Used{Tenant: coflow.NoTenant, Application: coflow.LostRecords, Branch: after.Forks.OfTenant(coflow.NoTenant), Bytes: 1}
+			m.add([]wire.Used{loss}, after.Forks, registry.UsedBatch{})
+			m.awaited.Store(true)
+		}
 	}
 }
 
@@ -162,7 +175,10 @@ func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageReq
 	answer := new(apiv1.GetUsageResponse)
 	call.term.state.read(func(r *registry.Registry) {
 		rows, next = r.Usage(call.by, days[0], days[1], usageRowsPerPage)
-		if today := registry.DayOf(wallTime()); len(inDoubt) > 0 && days[0] <= today && today <= days[1] && (next == 0 || today < next) {
+		today, last := registry.DayOf(wallTime()), min(days[1], next-1) // With no next page, that wraps around to the highest.
+		hasToday := days[0] <= today && today <= last
+		answer.LowerBound = whyLowerBound(r.DaysWithLosses(days[0], last), hasToday && slices.ContainsFunc(r.Setup().Hosts, call.term.isSilent))
+		if len(inDoubt) > 0 && hasToday {
 			rows, answer.InDoubt = r.WithholdRows(rows, today, inDoubt), s.whyInDoubt()
 		}
 		answer.Withheld = r.WithholdsUsage(call.by, days[0], days[1])
@@ -175,6 +191,19 @@ func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageReq
 		answer.NextDay = showDay(next)
 	}
 	return answer, nil
+}
+
+func whyLowerBound(losses []registry.Day, hasSilentHost bool) string {
+	var reasons []string
+	if n := len(losses); n == 1 {
+		reasons = append(reasons, "on "+showDay(losses[0])+" a host may have lost its last records")
+	} else if n > 1 {
+		reasons = append(reasons, fmt.Sprintf("on %d days from %s to %s a host may have lost its last records", n, showDay(losses[0]), showDay(losses[n-1])))
+	}
+	if hasSilentHost {
+		reasons = append(reasons, "a host is out of contact, and may have more to tell")
+	}
+	return strings.Join(reasons, "; ")
 }
 
 const secondsPerDay = 24 * 60 * 60

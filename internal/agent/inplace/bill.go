@@ -6,7 +6,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
-	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -16,14 +15,7 @@ import (
 //
 // Each delivered byte is settled in the connection's clamp.Bill, or is part of a claim that has a note, or is still due. A kill
 // keeps that true: the kernel takes the bills and the book of usage in one commit, before a report or the disk can have their bytes.
-// The agent's lock guards all of it. See journal/bugs/counts/a-restart-lost-unclaimed-usage.md.
-
-// A claimedPart is the part of a connection's bytes that one of its programs' claims has had. Those are its coflow's to count.
-type claimedPart struct {
-	inbound    *ruler       // It is nil until the other host has said where the claim's bytes begin,
-	inboundEnd coflow.Bytes // and this is unlimited until it has said where they end.
-	isSettled  bool
-}
+// parts.go says which bytes are a claim's. The agent's lock guards all of it. See journal/bugs/counts/a-restart-lost-unclaimed-usage.md.
 
 // A billing is what the next commit must have.
 type billing struct {
@@ -46,6 +38,9 @@ type keptBook struct {
 // favour, and lasts only until the totals have caught up.
 func (c *connection) bill() {
 	if !c.State().Has(clamp.Intercepted) {
+		for _, cl := range c.claims {
+			cl.billStanding()
+		}
 		return
 	}
 	b := c.Bill()
@@ -62,7 +57,9 @@ func (c *connection) bill() {
 	if !known || due <= 0 && !b.InDoubt {
 		return
 	}
-	if !b.InDoubt && c.interception != notIntercepted {
+	if b.InDoubt && due > 0 {
+		c.service.locked.Core().Book().NoteLoss()
+	} else if !b.InDoubt && (c.interception != notIntercepted || c.standingClaim() != nil) {
 		c.service.billing.due[c.payer()] += due
 	}
 	c.setBill(clamp.Bill{Settled: b.Settled + max(due, 0), LastClaim: b.LastClaim})
@@ -72,7 +69,63 @@ func (c *connection) payer() coflow.Source {
 	if cl := c.current(); cl != nil && cl.isUnclaimed() {
 		return cl.Source
 	}
+	if cl := c.standingClaim(); cl != nil {
+		return cl.standingSource()
+	}
 	return c.inferMembership().Source
+}
+
+// standingClaim returns the newest claim if a program has made it with a standing ticket, or else nil.
+func (c *connection) standingClaim() *claim {
+	if n := len(c.claims); n > 0 && !c.claims[n-1].isUnclaimed() && !c.claims[n-1].isJudged() {
+		return c.claims[n-1]
+	}
+	return nil
+}
+
+func (cl *claim) standingSource() coflow.Source {
+	return coflow.Source{Tenant: cl.ticket.Tenant, Application: usage.StandingApplication}
+}
+
+// billStanding is for a standing claim on a port that is not listed. Each host bills what it has sent, which it can measure by its
+// note alone. The slot's Bill then has the last claim that was billed, and how many of its bytes.
+func (cl *claim) billStanding() {
+	if !cl.SenderBills {
+		return
+	}
+	c, b := cl.conn, cl.conn.Bill()
+	if cl.Serial > b.LastClaim {
+		b.Settled = 0
+	}
+	if due := cl.acknowledged(c.State()) - b.Settled; due > 0 && cl.Serial >= b.LastClaim {
+		c.service.billing.due[cl.standingSource()] += due
+		c.setBill(clamp.Bill{Settled: b.Settled + due, LastClaim: cl.Serial})
+	}
+}
+
+// acknowledged is how many of the claim's outbound bytes the other host has.
+func (cl *claim) acknowledged(st clamp.State) coflow.Bytes {
+	n := cl.sentOffset(cl.beforeLabel(clamp.Earlier(st.Acked, st.Written)), st)
+	if cl.closed {
+		n = min(n, cl.Size)
+	}
+	return max(n, 0)
+}
+
+// awaitsBill reports whether the next agent would need a closed claim's note for a bill.
+func (cl *claim) awaitsBill() bool {
+	return cl.hasPart() || cl.SenderBills && cl.acknowledged(cl.conn.State()) < cl.Size
+}
+
+// billBeforeUnsaving must come before the claim's note goes.
+func (cl *claim) billBeforeUnsaving() {
+	switch c := cl.conn; {
+	case cl.hasPart():
+		cl.settlePart()
+		c.billLast()
+	case cl.SenderBills || cl == c.standingClaim():
+		c.billLast()
+	}
 }
 
 func (c *connection) setBill(b clamp.Bill) {
@@ -85,46 +138,6 @@ func (c *connection) doubtBill() {
 	b := c.Bill()
 	b.InDoubt = true
 	c.setBill(b)
-}
-
-// hasPart reports whether the claim has bytes that its connection's bill must leave out, and has not settled.
-func (cl *claim) hasPart() bool {
-	return !cl.isUnclaimed() && !cl.part.isSettled && cl.conn.State().Has(clamp.Intercepted)
-}
-
-// measurePart takes all that arrives for the claim's, until it knows their end.
-func (cl *claim) measurePart() (part coflow.Bytes, known bool) {
-	p := &cl.part
-	if r := cl.receiver; r != nil {
-		if p.inbound == nil {
-			p.inbound, p.inboundEnd = &r.ruler, lane.Unlimited
-		}
-		if r.finished && r.ruler == *p.inbound { // An agent that has lost the claim measures from another start.
-			p.inboundEnd = r.end()
-		}
-	}
-	if p.inbound == nil {
-		return 0, false
-	}
-	st := cl.conn.State()
-	out := cl.sentOffset(clamp.Earlier(st.Acked, st.Written), st)
-	if cl.closed {
-		out = min(out, cl.Size)
-	}
-	return max(out, 0) + max(min(p.inbound.offset(st.Received, st.ReceivedTotal), p.inboundEnd), 0), true
-}
-
-// settlePart must come before the claim's note goes.
-func (cl *claim) settlePart() {
-	if !cl.hasPart() {
-		return
-	}
-	c, b := cl.conn, cl.conn.Bill()
-	part, known := cl.measurePart()
-	c.setBill(clamp.Bill{Settled: b.Settled + part, LastClaim: cl.Serial, InDoubt: b.InDoubt || !known})
-	cl.part.isSettled = true
-	c.bill()
-	c.service.commitBills()
 }
 
 // billLast must come before the connection's slot is freed.
@@ -156,5 +169,6 @@ func (s *Service) restoreBook() {
 	var kept keptBook
 	if json.Unmarshal(s.kernel.Book(), &kept) == nil && kept.Cluster == s.node.Name && kept.Host == s.node.Self.Number {
 		s.locked.Core().RestoreUsage(clock.Now(), kept.Kept)
+		s.locked.Core().Book().DoubtEarlierAgent(kept.DoubtsEarlier)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 const (
@@ -64,6 +65,7 @@ type claimTerms struct {
 	Promised bool        `json:",omitempty"` // See early.go.
 	Label    clamp.Label `json:",omitempty"` // The judge's signals had this one when the claim began.
 
+	SenderBills  bool `json:",omitempty"` // See billStanding.
 	NeedsWitness bool `json:",omitempty"` // The end of the outbound stream counts only if the claim sees its program make it.
 }
 
@@ -74,6 +76,8 @@ type claimProgress struct {
 	Size        coflow.Bytes  `json:",omitempty"` // So many leave it in all. That is known once the claim's sender drains.
 	Mark        coflow.FlowID `json:",omitempty"` // This is the number of those bytes' mark, or 0 if they are not counted.
 	CutShort    string        `json:",omitempty"` // This says why the program may have meant to write more.
+
+	Inbound *inboundOrigin `json:",omitempty"` // Only a claim that has a part needs this.
 }
 
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
@@ -280,7 +284,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
-	cl.ordinal, cl.Outbound = s.claimsAdded.Add(1), c.nextRuler(t)
+	cl.ordinal, cl.Outbound, cl.part.inboundEnd = s.claimsAdded.Add(1), c.nextRuler(t), lane.Unlimited
 	s.index(cl)
 	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {
@@ -331,6 +335,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	cl.closed, cl.isCrowded = false, isCrowded
 	cl.Established = !t.Ours
+	cl.SenderBills = !cl.isJudged() && !cl.isUnclaimed() && !cl.isOnBill()
 	cl.Mark = core.Counts.NewNumber(c.service.locked.Now(), ticket)
 	err = cl.save()
 	if err != nil {
@@ -402,7 +407,7 @@ func (cl *claim) close() {
 	if cl.sender != nil {
 		cl.sender.drain()
 	}
-	if !cl.isJudged() && !cl.hasPart() { // No later agent has to wait for these bytes, or to leave them out of a bill.
+	if !cl.isJudged() && !cl.awaitsBill() { // No later agent has to wait for these bytes.
 		cl.unsave()
 		return
 	}
@@ -444,6 +449,7 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	c.notePeersFate(why)
+	cl.noteJudgesWord(false, why)
 	if cl.Ours && !cl.Established && !cl.isUnclaimed() {
 		cl.noteRefusal(why)
 	}

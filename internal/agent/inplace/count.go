@@ -44,11 +44,12 @@ func (c *connection) nextRuler(t claimTerms) ruler {
 // watermark tells the core how many of the claim's outbound bytes TCP has sent, and whether that is all.
 func (s *sender) mark(st clamp.State, final bool) {
 	cl := s.claim
-	if cl.Mark == 0 {
+	if !cl.mayCount() {
 		return
 	}
 	sent := s.sent(st)
-	if sent > s.marked || final {
+	cl.part.outboundSent = max(cl.part.outboundSent, sent)
+	if cl.Mark != 0 && (sent > s.marked || final) {
 		s.marked = max(s.marked, sent)
 		locked := cl.conn.service.locked
 		locked.Core().Counts.SentInPlace(locked.Now(), cl.ticket, cl.Mark, cl.Peer, s.marked, final)
@@ -77,7 +78,7 @@ func (r *receiver) mark(st clamp.State) {
 		own = max(own, r.ruler.offset(st.Read, st.ReceivedTotal))
 	}
 	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
-	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived {
+	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived && (cl.Promised || cl.mayCount()) {
 		cl.conn.service.locked.Core().Counts.ArrivedInPlace(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
 		cl.arrived = arrived
 	}

@@ -26,6 +26,7 @@
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
 //	floor.go, knock.go                 what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
+//	bill.go, parts.go                  the usage of those, and which bytes a coflow counts instead
 //	older.go                           those that were opened before the agent
 //	owner.go, cgroups.go               whose those are
 //	locate.go                          the addresses of the cluster's hosts
@@ -113,6 +114,7 @@ type Service struct {
 	wheel           timingWheel
 	changed         []uint32 // scratch for Collect
 	renewedAt       coflow.Time
+	returnedAt      coflow.Time // The agent last woke then from a longAbsence.
 	collectedAt     coflow.Time
 	searchAt        coflow.Time
 	warnAt          coflow.Time

@@ -77,15 +77,17 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.conn.takeLabel(h.Label)                        // The other host has a new slot, or this one has.
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
+	mustSave := cl.refusal == nil && cl.noteOrigin(h)
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.request != nil { // Until now a reboot could lose nothing of the claim's.
 			s.locked.Core().Connections.BeginAloud(s.locked.Now(), cl.counted)
 			s.noteWelcome(*cl.request)
 		}
-		if cl.isJudged() {
-			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
-		}
+		mustSave = cl.isJudged()
+	}
+	if mustSave {
+		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 	}
 	cl.conn.Admit()
 	if cl.isDeferred {

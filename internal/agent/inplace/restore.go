@@ -70,7 +70,7 @@ func (s *Service) unsaveLoss(id coflow.ID) {
 }
 
 func (cl *claim) unsave() {
-	cl.settlePart()
+	cl.billBeforeUnsaving()
 	if cl.noteKey != 0 {
 		cl.conn.service.kernel.DeleteNote(cl.noteKey)
 		cl.noteKey = 0
@@ -108,8 +108,6 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	}
 	ticket, err := saved.read(trust.ReadTicket)
 	if saved.Ours && !saved.Established && !saved.Promised && !ticket.Coflow.Standing() { // Its program was never told yes, and may claim again.
-		c.doubtBill()
-		c.service.commitBills()
 		c.service.kernel.DeleteNote(key)
 		return
 	}

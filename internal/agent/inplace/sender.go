@@ -182,7 +182,7 @@ func (s *sender) open(st clamp.State) {
 	if cl.Ours {
 		h.Label = cl.Label
 	} else if h.Brief { // The judge's flow may have ended already, and would be opened again in vain.
-		h.Awaits = false
+		h.Awaits, h.Brief = false, !cl.isOnBill() // See parts.go.
 	}
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
@@ -228,6 +228,7 @@ func (f *outflow) SendEnded(err error) {
 	if s.flow != f {
 		return
 	}
+	s.claim.noteJudgesWord(err == nil, nil)
 	s.flow = nil
 	switch cl := s.claim; {
 	case err != nil:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/netip"
 	"strings"
 	"time"
@@ -34,7 +33,7 @@ const overdueAfter = 100 * time.Millisecond
 
 // noTenant stands in for a default tenant that has been removed, or of which this agent has not heard. The registry never
 // reaches its number, so no agent takes it for revoked. It has the least weight, so as to take no tenant's share.
-var noTenant = wire.TenantEntry{Tenant: math.MaxUint32, Weight: 0.001}
+var noTenant = wire.TenantEntry{Tenant: coflow.NoTenant, Weight: 0.001}
 
 // An unclaimedState maps connections to their owners, and addresses to hosts.
 type unclaimedState struct {

@@ -185,12 +185,25 @@ func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, 
 	return rows, 0
 }
 
+// DaysWithLosses returns those of some days on which a host has lost records of bytes, in order.
+func (r *Registry) DaysWithLosses(first, last Day) (days []Day) {
+	for day, tenants := range r.ledger.days {
+		if day >= first && day <= last && tenants[""][coflow.LostRecords] != nil {
+			days = append(days, day)
+		}
+	}
+	slices.Sort(days)
+	return days
+}
+
 // byPlainName returns all of a day's rows, with those that are withheld from a tenant added to its others.
 func (l *ledger) byPlainName(day Day) []Usage {
 	var sums ledger
 	for tenant, applications := range l.days[day] {
 		for application, row := range applications {
-			sums.add(Usage{day, strings.TrimSuffix(tenant, ofEither), application, row.bytes})
+			if !isLossRow(tenant, application) {
+				sums.add(Usage{day, strings.TrimSuffix(tenant, ofEither), application, row.bytes})
+			}
 		}
 	}
 	return sums.all()
@@ -220,9 +233,13 @@ func (r *Registry) WithholdRows(rows []Usage, today Day, coflows []Coflow) []Usa
 	return slices.AppendSeq(rows, maps.Keys(withheld))
 }
 
+func isLossRow(tenant, application string) bool {
+	return tenant == "" && application == coflow.LostRecords
+}
+
 // rowName returns the name under which an application's bytes enter a day.
 func (l *ledger) rowName(day Day, tenant, application string) string {
-	if applications := l.days[day][tenant]; applications[application] == nil && len(applications) >= MaxApplications {
+	if applications := l.days[day][tenant]; applications[application] == nil && len(applications) >= MaxApplications && !isLossRow(tenant, application) {
 		return OtherApplications
 	}
 	return application

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,7 @@ func newUsageCommand() *cobra.Command {
 for the last 400 days that had traffic. A tenant's token shows that tenant's rows. --csv and --json give every day.
 
 A registered coflow's application is the first two parts of a name like spark/nightly/stage-3. That of an unclaimed
-connection is its user, cgroup or workload. Its bytes are missed while an agent is down, or if it stops before a leader has saved them.`,
+connection is its user, cgroup or workload. If a host may have lost records in a crash, the answer says that it is a lower bound.`,
 		Example: "  shufflefair usage\n  shufflefair usage --from 2027-01-01 --to 2027-01-31 --csv > january.csv",
 		Args:    cobra.NoArgs,
 	}
@@ -47,12 +48,18 @@ connection is its user, cgroup or workload. Its bytes are missed while an agent 
 			}
 			all.Rows, request.FirstDay = append(all.Rows, page.Rows...), page.NextDay
 			all.Withheld, all.InDoubt = all.Withheld || page.Withheld, cmp.Or(all.InDoubt, page.InDoubt)
+			if page.LowerBound != "" {
+				all.LowerBound = strings.TrimPrefix(all.LowerBound+"; "+page.LowerBound, "; ")
+			}
 		}
 		if all.Withheld {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Rows that an earlier release wrote are left out, since a removed tenant may have had this name. An administrator sees them.")
 		}
 		if all.InDoubt != "" {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Some of today's bytes are withheld: %s.\n", all.InDoubt)
+		}
+		if all.LowerBound != "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "These figures are lower bounds: %s.\n", all.LowerBound)
 		}
 		if *asCSV {
 			return writeUsageCSV(cmd.OutOrStdout(), all.Rows)

@@ -12,13 +12,11 @@ import (
 // Package usage keeps them so that they are billed once. That costs a batch in the log, so it gets only those that are at risk:
 // a late flow's, and any while the host has no lease or its agent stops.
 
-const standingApplication = "(standing)"
-
 // noteLate follows n bytes of a flow that have just been sent or received.
 func (cs *Coflows) noteLate(now coflow.Time, f *flow, n coflow.Bytes) {
 	c := f.coflow
 	c.late.retried = c.late.retried || f.isLate && n > 0
-	if f.side == coflow.Ingress && !c.id.Inferred() { // See Host.Book.
+	if f.side == coflow.Ingress && !c.id.Inferred() && !(c.id.Standing() && f.lane != nil) { // See Host.Book.
 		c.late.receive(now, n)
 		cs.keepUnanswered(c, false)
 	}
@@ -51,7 +49,7 @@ func (cs *Coflows) noteUsage(c *hostCoflow) {
 	switch {
 	case l.unbilled == 0:
 	case c.id.Standing():
-		cs.usage.AddUsed(c.ticket.Tenant, standingApplication, l.unbilled)
+		cs.usage.AddUsed(c.ticket.Tenant, usage.StandingApplication, l.unbilled)
 		l.unbilled = 0
 	case l.uncounted:
 		cs.usage.AddUsed(c.ticket.Tenant, usage.LateApplication, l.unbilled)

@@ -34,6 +34,7 @@ type Outbound struct {
 	flow
 	commitment
 	Delivered coflow.Bytes // the size that its receiver has confirmed, or 0 if that could not prove one
+	ResumedAt coflow.Time  // when its receiver last said that it has the flow, or 0
 
 	phase       sendPhase
 	reopenAt    coflow.Time // when backingOff ends
@@ -276,7 +277,7 @@ func (s *Sender) hearResume(now coflow.Time, out *Outbound, m *wire.Message) {
 		return
 	}
 	s.counts.exchange(&out.flow, m, out.header, !out.hadReader && !out.takenOver)
-	out.phase = resumed
+	out.phase, out.ResumedAt = resumed, now
 	out.hadReader = true
 	out.Reader = cmp.Or(out.Reader, m.Reader)
 	out.tellMet()

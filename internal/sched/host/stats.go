@@ -100,7 +100,7 @@ func (h *Host) Stats(now coflow.Time) Stats {
 	}
 }
 
-// Book is Usage as it stands. The shell adds the connections that nobody has claimed, since they also move while no agent runs.
+// Book is Usage as it stands. The shell adds the connections in place that are unclaimed or standing, since they also move while no agent runs.
 func (h *Host) Book() *usage.Book { return &h.usage }
 
 // Usage returns the book of unregistered traffic, with all bytes so far, for the shell to save and restore.

@@ -62,7 +62,7 @@ A bill now says how many bytes are settled, and a claim's part is added only whe
 **Limits.** A crash of the host loses the kernel's copy, and so the last quarter of a second.
 A claim that the other host never answered still forgoes the bytes that moved while it waited, since that host may have counted them for the coflow. If its agent is killed in that wait, those include what moves until the next has started.
 That is LB2, and `TestUsageHasWhatMovesAfterAnAgentDiesWithAClaimUnanswered` shows it: 0 of 100 KB are billed. Three trials in which the claim ended before any kill of its own agent were billed exactly.
-A mend must ask the other host what it has counted, and keep the claim's note until that answers.
+We thought that a mend must ask the other host what it has counted. [It does not](an-unanswered-claim-left-bytes-unbilled.md).
 
 ## A Service with one port listed
 

@@ -1689,7 +1689,9 @@ type GetUsageResponse struct {
 	// Rows that protocol 12 wrote are left out, since a removed tenant may have had the same name. Administrators get them.
 	Withheld bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Why some rows' bytes are -1, or else empty. They take in a count that is withheld: see Coflow.service_in_doubt.
-	InDoubt       string `protobuf:"bytes,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt string `protobuf:"bytes,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Why these days' rows may be too low, or else empty. A host has lost its records on one of them, or is out of contact today.
+	LowerBound    string `protobuf:"bytes,5,opt,name=lower_bound,json=lowerBound,proto3" json:"lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1748,6 +1750,13 @@ func (x *GetUsageResponse) GetWithheld() bool {
 func (x *GetUsageResponse) GetInDoubt() string {
 	if x != nil {
 		return x.InDoubt
+	}
+	return ""
+}
+
+func (x *GetUsageResponse) GetLowerBound() string {
+	if x != nil {
+		return x.LowerBound
 	}
 	return ""
 }
@@ -2314,12 +2323,14 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\acoflows\x18\x01 \x03(\v2\x16.shufflefair.v1.CoflowR\acoflows\"I\n" +
 	"\x0fGetUsageRequest\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\tR\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\tR\alastDay\"\x92\x01\n" +
+	"\blast_day\x18\x02 \x01(\tR\alastDay\"\xb3\x01\n" +
 	"\x10GetUsageResponse\x12,\n" +
 	"\x04rows\x18\x01 \x03(\v2\x18.shufflefair.v1.UsageRowR\x04rows\x12\x19\n" +
 	"\bnext_day\x18\x02 \x01(\tR\anextDay\x12\x1a\n" +
 	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x19\n" +
-	"\bin_doubt\x18\x04 \x01(\tR\ainDoubt\"l\n" +
+	"\bin_doubt\x18\x04 \x01(\tR\ainDoubt\x12\x1f\n" +
+	"\vlower_bound\x18\x05 \x01(\tR\n" +
+	"lowerBound\"l\n" +
 	"\bUsageRow\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\tR\x03day\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12 \n" +

@@ -36,6 +36,7 @@ type batches struct {
 	wasAtRest      bool // By its last report, the host was draining and had no flow.
 	hasLease       bool
 	isConfirmed    bool // The leader says which batches the log has.
+	doubtsEarlier  bool // See DoubtEarlierAgent. The first lease says whether there was one.
 
 	// See unanswered.go.
 	unanswered map[coflow.ID]Unanswered // They belong to the next batch.
@@ -96,6 +97,13 @@ func (b *Book) Hear(l *wire.Lease) {
 	if !b.isConfirmed {
 		return
 	}
+	if b.doubtsEarlier {
+		b.doubtsEarlier = false
+		b.version++
+		if l.UsedBy != 0 {
+			b.NoteLoss()
+		}
+	}
 	logged := slices.IndexFunc(b.unlogged, func(one Batch) bool { return one.Agent == l.UsedBy })
 	switch {
 	case logged >= 0:
@@ -138,12 +146,13 @@ func (b *Book) Restore(saved Saved) {
 // Kept is Saved for a store that takes each version before the next report. It can have the bytes that Save has no name for.
 type Kept struct {
 	Saved
-	Unnamed []wire.Used
+	Unnamed       []wire.Used
+	DoubtsEarlier bool
 }
 
 // Keep leaves out only what is about to be sent with no name.
 func (b *Book) Keep() Kept {
-	kept := Kept{Saved: b.Save()}
+	kept := Kept{Saved: b.Save(), DoubtsEarlier: b.doubtsEarlier}
 	isNamed := len(kept.Batches) > len(b.unlogged) && len(kept.Batches[len(b.unlogged)].Used) > 0
 	if !isNamed && (b.isConfirmed || !b.hasLease) {
 		kept.Unnamed = slices.Clone(b.used)

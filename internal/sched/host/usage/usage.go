@@ -13,6 +13,9 @@ import (
 // Beyond maxApplications, only tenants are told apart.
 const maxApplications = 256
 
+// StandingApplication is billed for the bytes of a standing coflow.
+const StandingApplication = "(standing)"
+
 // A Book has one host's figures.
 type Book struct {
 	shares     []wire.Share // since the host started
@@ -77,7 +80,7 @@ func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes)
 	isSame := func(u wire.Used) bool {
 		return u.Tenant == tenant && u.Branch == branch && u.Application == application
 	}
-	if len(b.used) >= maxApplications && !slices.ContainsFunc(b.used, isSame) {
+	if len(b.used) >= maxApplications && application != coflow.LostRecords && !slices.ContainsFunc(b.used, isSame) {
 		application = ""
 	}
 	i := slices.IndexFunc(b.used, isSame)
@@ -88,6 +91,12 @@ func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes)
 	b.used[i].Bytes += n
 	b.version++
 }
+
+// NoteLoss has the ledger say that it may lack bytes of which no record is left.
+func (b *Book) NoteLoss() { b.AddUsed(coflow.NoTenant, coflow.LostRecords, 1) }
+
+// DoubtEarlierAgent says whether the host's last agent, if it had one, may have taken bytes with it that were in no record.
+func (b *Book) DoubtEarlierAgent(doubts bool) { b.doubtsEarlier = doubts }
 
 // AddBurst keeps a burst of an inferred coflow, if a report has room for it.
 func (b *Book) AddBurst(source coflow.Source, one wire.Burst) {
