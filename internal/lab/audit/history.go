@@ -65,11 +65,20 @@ func (e entry) mayBecome(state coflow.State) bool {
 	return state != coflow.Cancelled && (!state.Finished() || e.sealed)
 }
 
+// After so many histories have proved too tangled, the rest get a hundredth of the time. The promise is void by then, and
+// a run that has collapsed can leave thousands of them.
+const fewTangled = 8
+
 // checkHistory checks registration_durable for one name: its calls must be linearizable.
 func (m *merge) checkHistory(r *registration, e *evidence) {
 	operations := m.operations(r.calls)
-	switch porcupine.CheckOperationsTimeout(registryModel, operations, m.searchLimit) {
+	limit := m.searchLimit
+	if m.tangled.Load() >= fewTangled {
+		limit /= 100
+	}
+	switch porcupine.CheckOperationsTimeout(registryModel, operations, limit) {
 	case porcupine.Unknown:
+		m.tangled.Add(1)
 		e.durable.undecided++
 		return
 	case porcupine.Illegal:

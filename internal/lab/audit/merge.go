@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -29,6 +30,7 @@ type merge struct {
 	patience   time.Duration
 
 	searchLimit time.Duration
+	tangled     atomic.Int64 // So many searches have run out of time.
 
 	digests    []*digest
 	missing    int // hosts whose applications' events may be incomplete
@@ -361,7 +363,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 		}
 	}
 	if n := m.durable.undecided; n > 0 {
-		void(report.RegistrationDurable, "%d histories were too tangled to decide in %v", n, m.searchLimit)
+		void(report.RegistrationDurable, "%d histories were too tangled to decide in the time that each had, at most %v", n, m.searchLimit)
 	}
 	if n := m.capacity.undecided; n > 0 {
 		void(report.PortCapacity, "%d windows went over by bytes that were sent or recorded late, after what may have been a stall too brief for the probes", n)
