@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/agent"},
 	{"client", "internal/coordinator/web", "internal/coordinator/explain"},
 	{"internal/consensus/replica", "internal/net/control", "internal/net/rpc", "internal/net/stream", "internal/auth/issuer", "internal/ops/config"},
-	{"internal/consensus", "internal/auth/trust", "internal/net/sock", "internal/net/connlimit", "internal/net/budget", "internal/net/kube", "internal/agent/inplace/clamp", "internal/sys", "internal/ops/version", "proto/shufflefair/v1"},
+	{"internal/consensus", "internal/coordinator/history", "internal/auth/trust", "internal/net/sock", "internal/net/connlimit", "internal/net/budget", "internal/net/kube", "internal/agent/inplace/clamp", "internal/sys", "internal/ops/version", "proto/shufflefair/v1"},
 	{"internal/coordinator/inferred", "internal/coordinator/survey", "internal/coordinator/traffic"},
 	{"internal/coordinator/registry"},
 	{"internal/sched/home", "internal/sched/host", "internal/sched/plan", "internal/coordinator/reach"},

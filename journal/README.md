@@ -169,6 +169,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A request goes first, whatever its coflow's rank](decisions/requests-go-first.md)
 - 2027-01-10 [Weights that divide, minimums, caps and urgency](decisions/weights-that-divide.md)
 - 2027-01-10 [Who was really ahead](decisions/who-was-ahead.md)
+- 2027-01-10 [Records of ended coflows, outside the log](decisions/yesterdays-records.md)
 - 2027-01-08 [Racks: large coflows yield to delay](decisions/racks.md)
 - 2027-01-08 [Keeping the slice on an uplink that is slower than a port](decisions/slow-uplinks.md)
 - 2027-01-08 [Finding uplinks that nobody has declared](decisions/undeclared-racks.md)

@@ -89,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Over 5% of coflows fail.'
+      - alert: ShufflefairHistoryFailing
+        expr: shufflefair_history_failing == 1 or shufflefair_history_queued > 40000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} cannot store the records of ended coflows.'
       - alert: ShufflefairCertificateExpiring
         expr: shufflefair_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

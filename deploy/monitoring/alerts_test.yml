@@ -174,3 +174,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, rack: r3}
             exp_annotations: {summary: 'Bytes queue at the uplink of r3, below its declared capacity.'}
+  - interval: 1m
+    input_series:
+      - {series: 'shufflefair_history_failing{instance="c1"}', values: 0 1 0 0 0 0 0 0 0 0 1x20}
+    alert_rule_test:
+      - {alertname: ShufflefairHistoryFailing, eval_time: 15m}
+      - alertname: ShufflefairHistoryFailing
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c1}
+            exp_annotations: {summary: 'c1 cannot store the records of ended coflows.'}

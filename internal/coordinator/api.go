@@ -139,6 +139,7 @@ func newAPIServer(c *Coordinator) *apiServer {
 	a.mux.Handle(path, a.atLeader(insight, noLeader))
 	a.mux.Handle(apiv1.InsightServiceGetOverviewProcedure, a.atLeader(insight, a.here(insight)))
 	a.mux.Handle("/debug/pprof/", a.here(a.adminsOnly(web.Profiles())))
+	a.mux.HandleFunc("POST "+pullPath, a.servePull)
 	web.Mount(a.mux)
 	return a
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/control"
@@ -54,6 +55,8 @@ type Options struct {
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
 	PlannerLag  func() time.Duration                                                 // holds leases back for this long
 	BeforeWrite func() error                                                         // see replica.Config
+
+	BeforeHistory func() error // see history.Config.BeforeDisk
 }
 
 // A Coordinator is one running member.
@@ -74,6 +77,7 @@ type Coordinator struct {
 	agentServer *control.Server
 	api         *apiServer
 	issuers     *issuer.Issuers
+	records     *history.Store
 	members     *http.Transport // for calls to the other members' APIs
 	strangers   *http.Transport // the same, for passing on calls with no known token
 
@@ -84,6 +88,7 @@ type Coordinator struct {
 	builds  sync.Map // coflow.Host to the build that its agent last announced
 
 	hostScans, coflowScans turns
+	recordScans            turns
 	rollCalls              rollCalls
 }
 
@@ -140,7 +145,10 @@ func Start(node *config.Node[config.Coordinator], options Options) (*Coordinator
 		c.running.Wait()
 		return nil, err
 	}
+	c.records = c.openRecords()
 	close(c.opened)
+	c.running.Go(c.pullFromLeader)
+	c.running.Go(c.pullFromFollowers)
 	c.running.Go(c.noteFormed)
 	c.running.Go(c.readClocks)
 	c.running.Go(c.refreshDirectory)
@@ -206,6 +214,7 @@ func (c *Coordinator) Close() error {
 	c.stop(nil)
 	err := c.replica.Close()
 	c.running.Wait()
+	c.records.Close()
 	c.members.CloseIdleConnections()
 	c.strangers.CloseIdleConnections()
 	if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {

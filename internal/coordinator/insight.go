@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/coordinator/explain"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -36,11 +37,16 @@ const (
 type insightService struct{ *Coordinator }
 
 func (s insightService) beginInspection(by registry.Caller) (end func(), err error) {
+	leave, err := s.enterInspection(by)
+	return func() { time.AfterFunc(inspectionGap, leave) }, err
+}
+
+func (s insightService) enterInspection(by registry.Caller) (leave func(), err error) {
 	leave, entered := s.api.callers.enter(activity{inspecting, by}, maxInspections)
 	if !entered {
 		return nil, unavailable(errors.New("you have too many explanations and overviews in progress"))
 	}
-	return func() { time.AfterFunc(inspectionGap, leave) }, nil
+	return leave, nil
 }
 
 func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
@@ -51,7 +57,17 @@ func (s insightService) Explain(ctx context.Context, request *apiv1.ExplainReque
 		return nil, err
 	}
 	defer end()
+	if request.Name != "" && id != 0 {
+		return nil, invalid("request: give either an id or a name")
+	} else if request.Name != "" {
+		if id, err = call.idOfName(request.Tenant, request.Name); err != nil {
+			return call.explainForgotten(ctx, history.Query{Tenant: request.Tenant, Name: request.Name}, err)
+		}
+	}
 	answer, err := call.explain(ctx, id)
+	if err != nil && id != 0 {
+		return call.explainForgotten(ctx, history.Query{ID: id}, err)
+	}
 	// The sender gets the blame when nothing else is found. That also happens just after the last competing coflow has
 	// been demoted, so this verdict is checked once more.
 	if answer.GetLimit() == apiv1.Limit_LIMIT_SENDER {
@@ -73,6 +89,9 @@ func (c call) explain(ctx context.Context, id coflow.ID) (_ *apiv1.ExplainRespon
 	}
 	if err != nil {
 		return nil, err
+	}
+	if e.Coflow.State.Ended() {
+		c.addRecord(ctx, &e)
 	}
 	e.Summary = t.monitoring.summary.Load()
 	answer := e.Explain()
@@ -98,7 +117,10 @@ func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 		e.Tenant = r.CountsOf(e.Coflow.Tenant)
 	})
 	if cf, found := t.inferrer.get(c.by, id); found {
-		e.Coflow, e.View, e.NetworkTime = asRegistered(cf), asPlanned(cf), cf.NetworkTime()
+		e.Coflow, e.View = asRegistered(cf), asPlanned(cf)
+		if cf.Ended {
+			e.Record, _ = t.recordOfInferred(cf)
+		}
 		e.After = t.viewsOf(cf, func(coflow.Host) bool { return true })
 		return nil
 	}
@@ -108,9 +130,7 @@ func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 		e.Coflow, e.View.Service = one[0], one[0].Service
 	}
 	if e.Coflow.State.Ended() {
-		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { // The planner may have yet to hear of the end.
-			e.NetworkTime = cmp.Or(t.monitoring.spent.of(id), p.NetworkTime(id))
-		})
+		t.withPlanner(func(*plan.Planner, coflow.Time) {}) // The planner may have yet to hear of the end.
 	}
 	return err
 }

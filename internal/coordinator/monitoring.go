@@ -27,19 +27,6 @@ type monitoring struct {
 	countedAt coflow.Time
 }
 
-// takeEnded returns each coflow that has ended once.
-func (t *term) takeEnded() (ended []survey.Ended) {
-	spent := &t.monitoring.spent
-	for _, cf := range t.coflowsByID(registry.Caller{Admin: true}, spent.takeSettled()) {
-		ended = append(ended, survey.Ended{Coflow: cf, Spent: spent.of(cf.ID)})
-	}
-	for _, cf := range t.inferrer.review() {
-		t.recorder.recordInferred(cf)
-		ended = append(ended, survey.Ended{Coflow: asRegistered(cf), Spent: cf.NetworkTime()})
-	}
-	return ended
-}
-
 // inspectPlanner calls look under the planner's lock. Unlike withPlanner, it leaves waiting tasks and reports to the
 // planner's own goroutine.
 func (t *term) inspectPlanner(look plannerTask) {
@@ -56,6 +43,8 @@ func (t *term) inspectPlanner(look plannerTask) {
 func (t *term) survey() {
 	s := survey.New(clock.Now())
 	var history survey.History
+	t.recoverEnded()
+	defer t.recordEnded(true)
 	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()
 		round := survey.Round{Scale: setup.Settings.Scale, Racks: setup.Racks(), Hosts: make([]plan.HostView, 0, len(setup.Hosts))}
@@ -69,7 +58,7 @@ func (t *term) survey() {
 			})
 		}
 		t.inspectPlanner(func(p *plan.Planner, _ coflow.Time) { round.Shares = p.TakeShares() })
-		round.Ended = t.takeEnded()
+		round.Ended = t.recordEnded(false)
 		round.Now = clock.Now()
 		round.Wall = wallTime()
 		summary, fresh := s.Summarize(round)

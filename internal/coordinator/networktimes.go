@@ -2,34 +2,87 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
 // A small coflow often ends before any host has reported it, so the planner knows little of how long it waited for the network.
-// Each host says that in a last row, once it has heard of the end. This file adds those to what the planner knew.
+// Each host says that in a last row, once it has heard of the end, with the tenants that were ahead. This file adds those to what
+// the planner knew, and keeps each ended coflow until they have had time to come.
 
-// keptNetworkTimes is for at least how many ended coflows an explanation can say where their time went.
-const keptNetworkTimes = 1 << 17
+const (
+	// maxPortWaits bounds the waits of all unsettled coflows. They take 32 MB.
+	maxPortWaits = 1 << 20
+	// maxPutOff is for how many further rounds a coflow may wait for late rows, or for its count to settle.
+	maxPutOff = 3
+)
 
-// networkTimes are those of the coflows that have ended in a term. Its lock is taken last.
+// An endedTime is what is known of one ended coflow's time on the network.
+type endedTime struct {
+	id        coflow.ID
+	spent     plan.NetworkTime
+	waits     []history.PortWait
+	recovered bool // It has ended under an earlier leader.
+	putOff    int  // for how many rounds
+}
+
+// awaitsRows reports whether a coflow may have waited long, and its hosts have yet to say for whom. Their reports may be late.
+func (e *endedTime) awaitsRows() bool {
+	const notable = 50 * time.Millisecond
+	untraced := e.spent.Waited() / 2
+	for _, w := range e.waits {
+		untraced -= w.Time
+	}
+	return e.spent.Waited() >= notable && untraced > 0 || e.recovered && len(e.waits) == 0
+}
+
+// networkTimes are those of the coflows that have lately ended. Its lock is taken last.
 type networkTimes struct {
-	mu    sync.Mutex
-	kept  [2]map[coflow.ID]plan.NetworkTime // of the coflows that have ended lately, and of those before them
-	ended [2][]coflow.ID                    // since the last call of takeSettled, and between the two before
+	mu        sync.Mutex
+	unsettled [2]map[coflow.ID]*endedTime // those that have ended since the last call of takeSettled, and between the two before
+	waits     [2]int                      // how many those have
+	recovered bool                        // Until then, the row of any coflow is taken.
+}
+
+// find returns nil for a coflow that it does not have, unless it is to add that.
+func (n *networkTimes) find(id coflow.ID, add bool) *endedTime {
+	e := cmp.Or(n.unsettled[0][id], n.unsettled[1][id])
+	if e == nil && add {
+		if n.unsettled[0] == nil {
+			n.unsettled[0] = map[coflow.ID]*endedTime{}
+		}
+		e = &endedTime{id: id, recovered: true}
+		n.unsettled[0][id] = e
+	}
+	return e
 }
 
 func (n *networkTimes) noteEnd(id coflow.ID, spent plan.NetworkTime) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.ended[0] = append(n.ended[0], id)
-	if n.kept[0] == nil || len(n.kept[0]) == keptNetworkTimes {
-		n.kept = [2]map[coflow.ID]plan.NetworkTime{{}, n.kept[0]}
+	e := n.find(id, true)
+	e.spent, e.recovered = spent, false
+}
+
+// recover takes the coflows whose records the last leader may not have made.
+func (n *networkTimes) recover(ids []coflow.ID) {
+	for ids := range slices.Chunk(ids, viewsPerLock) {
+		n.mu.Lock()
+		for _, id := range ids {
+			n.find(id, true)
+		}
+		n.mu.Unlock()
 	}
-	n.kept[0][id] = spent
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.recovered = true
 }
 
 func (n *networkTimes) record(reports []*wire.Report) {
@@ -43,28 +96,90 @@ func (n *networkTimes) record(reports []*wire.Report) {
 func (n *networkTimes) addLastRows(r *wire.Report) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, row := range r.LastRows {
-		for _, kept := range n.kept {
-			if spent, found := kept[row.Coflow]; found {
-				spent.Add(r.Host, &row.Ports, r.Capacity)
-				kept[row.Coflow] = spent
+	rest := r.Waits // They are in the rows' order.
+	for i := range r.LastRows {
+		row, own := &r.LastRows[i], 0
+		for own < len(rest) && rest[own].Coflow == row.Coflow {
+			own++
+		}
+		if e := n.find(row.Coflow, own > 0 && !n.recovered); e != nil {
+			e.spent.Add(r.Host, &row.Ports, r.Capacity)
+			if n.waits[0]+n.waits[1]+own <= maxPortWaits {
+				n.waits[0] += own
+				e.addWaits(r.Host, &row.Ports, r.Capacity, rest[:own])
 			}
 		}
+		rest = rest[own:]
 	}
 }
 
-// of returns the zero value for a coflow whose end this term has not seen.
-func (n *networkTimes) of(id coflow.ID) plan.NetworkTime {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return cmp.Or(n.kept[0][id], n.kept[1][id])
+// addWaits takes those of one host. A port that has held a coflow was busy with it for that long, whatever its receivers saw.
+func (e *endedTime) addWaits(host coflow.Host, ports *[2]wire.PortCoflow, capacity coflow.Rate, waits []wire.Wait) {
+	if len(waits) == 0 || capacity == 0 {
+		return
+	}
+	own := [2]time.Duration{capacity.Time(ports[0].Bytes), capacity.Time(ports[1].Bytes)}
+	busy := own
+	for _, w := range waits {
+		side := coflow.Ingress
+		if w.Egress {
+			side = coflow.Egress
+		}
+		busy[side] += w.Time
+		e.waits = append(e.waits, history.PortWait{Host: host, Egress: w.Egress, Tenant: w.Tenant, Time: w.Time, Own: own[side]})
+	}
+	e.spent.Busy = max(e.spent.Busy, busy[0], busy[1])
 }
 
-// takeSettled returns each ended coflow once, in the second call after its end. Its last rows have come by then.
-func (n *networkTimes) takeSettled() []coflow.ID {
+// putOff has a coflow that takeSettled has returned wait for its next call, unless it has waited long enough.
+func (n *networkTimes) putOff(e endedTime) (kept bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	settled := n.ended[1]
-	n.ended = [2][]coflow.ID{nil, n.ended[0]}
-	return settled
+	return n.keep(&e)
+}
+
+func (n *networkTimes) keep(e *endedTime) (kept bool) {
+	if e.putOff == maxPutOff {
+		return false
+	}
+	e.putOff++
+	n.unsettled[1][e.id], n.waits[1] = e, n.waits[1]+len(e.waits)
+	return true
+}
+
+// pending returns the coflows that takeSettled has yet to, or only one of them if its ID is not 0.
+func (n *networkTimes) pending(id coflow.ID) (all []endedTime) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if id != 0 {
+		if e := n.find(id, false); e != nil {
+			all = append(all, *e)
+		}
+		return all
+	}
+	for _, some := range n.unsettled {
+		for _, e := range some {
+			all = append(all, *e)
+		}
+	}
+	return all
+}
+
+// takeSettled returns each ended coflow once, in the second call after its end, or a little later. Its last rows have come by then.
+func (n *networkTimes) takeSettled() (all []endedTime) {
+	n.mu.Lock()
+	settled := n.unsettled[1]
+	if n.unsettled[0] == nil {
+		n.unsettled[0] = map[coflow.ID]*endedTime{}
+	}
+	n.unsettled = [2]map[coflow.ID]*endedTime{make(map[coflow.ID]*endedTime, len(settled)), n.unsettled[0]}
+	n.waits = [2]int{0, n.waits[0]}
+	maps.DeleteFunc(settled, func(_ coflow.ID, e *endedTime) bool { return e.awaitsRows() && n.keep(e) })
+	n.mu.Unlock()
+	all = make([]endedTime, 0, len(settled))
+	for _, e := range settled {
+		all = append(all, *e)
+	}
+	slices.SortFunc(all, func(a, b endedTime) int { return cmp.Compare(a.id, b.id) })
+	return all
 }

@@ -85,6 +85,7 @@ type term struct {
 	monitoring   monitoring
 	recorder     recorder
 	inferrer     inferrer
+	chronicle    chronicle
 	usage        usageMeter
 	waiters      waiters
 	intake       intake
@@ -112,6 +113,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.wakePlanner = make(chan struct{}, 1)
 	t.checks.pacer = clock.Pacer{Gap: checkGap, Burst: checkBurst}
 	t.checks.confirm = func() error { return c.replica.Confirm(ctx) }
+	isNewCluster := c.Setup().Revision == 0
 	for c.Setup().Revision == 0 {
 		if _, err := t.propose(ctx, c.firstCommand(ctx)); err != nil && ctx.Err() == nil {
 			c.log.Warn("cannot seed the cluster from its configuration", "error", err)
@@ -131,6 +133,7 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 		c.formed.setLoneTerm(number)
 	}
 	epoch := c.Setup().Epoch
+	t.beginChronicle(isNewCluster)
 	t.monitoring.summary.Store(new(survey.Summary))
 	t.monitoring.history.Store(new([]survey.Sample))
 	config := plan.Config{Epoch: epoch, Term: number, Hosts: len(c.Setup().Hosts), StateOf: c.state.stateOf, Expects: c.state.expects, Spread: spread}

@@ -129,7 +129,7 @@ func TestTokens(t *testing.T) {
 
 		// Every method is tried, so that one added later cannot be left open by mistake.
 		tokenless := []protoreflect.Name{"Renew", "Join", "WatchLeader"} // two have proofs of their own, and one tells no secret
-		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain", "Search", "GetHost", "GetHistory", "ListInferred", "GetUsage"}
+		forTenants := []protoreflect.Name{"GetStatus", "GetMember", "GetOverview", "Explain", "Search", "GetHost", "GetHistory", "ListInferred", "GetUsage", "ListRecords", "SumRecords"}
 		for _, method := range everyMethod() {
 			name := method.Name()
 			service := method.Parent().FullName()

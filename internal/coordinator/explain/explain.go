@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -34,7 +35,8 @@ type Evidence struct {
 	Setup         *registry.Setup
 	Tenant        registry.Counts
 	Summary       *survey.Summary
-	NetworkTime   plan.NetworkTime // of a coflow that has ended, or else zero
+	Record        *history.Record  // of a coflow that has ended, or nil
+	NetworkTime   plan.NetworkTime // of one that has ended and has no record, or else zero
 
 	// The remaining fields are needed only for an active coflow.
 	Now           coflow.Time // of View and After
@@ -77,13 +79,7 @@ func (e *Evidence) Explain() *apiv1.ExplainResponse {
 	case e.Coflow.State == coflow.Queued:
 		return &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_ADMISSION, Verdict: e.queued()}
 	case e.Coflow.State.Ended():
-		answer := &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_NONE, Verdict: e.ended()}
-		if spent := e.NetworkTime; spent.Alone > 0 {
-			host, _ := e.Setup.Host(spent.Host)
-			answer.NetworkTime = &apiv1.NetworkTime{AloneSeconds: spent.Alone.Seconds(), WaitedSeconds: spent.Waited().Seconds(), Host: host.Name}
-			answer.Findings = e.timeSpent(host.Name)
-		}
-		return answer
+		return e.explainEnded()
 	}
 	q := e.analyse()
 	limit, at := q.limit()

@@ -57,25 +57,6 @@ func (e *Evidence) ended() string {
 
 const whatIsInferred = "It is inferred: it is one burst of connections that nobody claims, so nothing can show that it is complete."
 
-// timeSpent divides an ended coflow's lifetime.
-func (e *Evidence) timeSpent(slowest string) (all []*apiv1.Finding) {
-	c := e.Coflow
-	left := c.EndedAt - c.RegisteredAt
-	add := func(topic string, spent time.Duration, text string) {
-		spent = min(spent, left)
-		left -= spent
-		if spent >= time.Millisecond/10 {
-			part := 100 * spent.Seconds() / (c.EndedAt - c.RegisteredAt).Seconds()
-			all = append(all, &apiv1.Finding{Topic: topic, Text: fmt.Sprintf("%v (%.0f%%) %s.", spent.Round(time.Millisecond/10), part, text)})
-		}
-	}
-	add("admission", c.AdmittedAt-c.RegisteredAt, "went by before it was admitted")
-	add("transfer", e.NetworkTime.Alone, "is what its busiest port takes for its bytes alone")
-	add("waiting", e.NetworkTime.Waited(), "went to other traffic or to a fault, while its programs were ready. It waited longest on the way to "+slowest)
-	add("job", left, "was the job's own: it had not yet written, was not reading, or had yet to say that it was done")
-	return all
-}
-
 func (q *analysis) verdict(limit apiv1.Limit, p *port) string {
 	switch limit {
 	case apiv1.Limit_LIMIT_FLOOR:

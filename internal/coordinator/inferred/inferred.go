@@ -1,5 +1,5 @@
-// Package inferred joins the bursts that hosts report into coflows, for people to look at. No rank depends on it, and
-// only the leader's memory has it.
+// Package inferred joins the bursts that hosts report into coflows, for people to look at. No rank depends on it. Only
+// the leader's memory has them, until package history has their records.
 //
 // The reasons are in journal/decisions/inferred-coflows.md.
 package inferred
@@ -49,6 +49,7 @@ type Part struct {
 	Queue            uint8
 	Score            coflow.Bytes
 	Ports            [2]wire.PortCoflow // by side, for all the host's bursts together
+	Waits            []wire.Wait        // likewise, of those that are over
 
 	running bool
 	latest  wire.Burst
@@ -185,7 +186,21 @@ func (p *Part) add(burst wire.Burst) {
 		now.Open = max(now.Open, sum.Open)
 		p.Ports[side] = now
 	}
+	if len(burst.Waits) > 0 {
+		p.addWaits(burst.Waits)
+	}
 	p.Queue, p.Score, p.latest = burst.Queue, burst.Score, burst
+}
+
+func (p *Part) addWaits(waits []wire.Wait) {
+	p.Waits = slices.Clone(p.Waits) // A snapshot may share the old list.
+	for _, w := range waits {
+		if i := slices.IndexFunc(p.Waits, func(had wire.Wait) bool { return had.Egress == w.Egress && had.Tenant == w.Tenant }); i >= 0 {
+			p.Waits[i].Time += w.Time
+		} else {
+			p.Waits = append(p.Waits, w)
+		}
+	}
 }
 
 func (a *activeCoflow) setRunning(p *Part, running bool) {

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -171,7 +173,20 @@ func TestTheDashboardOfARunningCluster(t *testing.T) {
 	playing.Go(func() { sample.Play(ctx, c) })
 	b.await(`document.querySelectorAll('#slowdowns circle').length > 10 && document.querySelector('#ingress :is(.heat-3, .heat-4, .heat-5)') &&
 		document.querySelectorAll('#shares .tick').length == 3 && [...document.querySelectorAll('#queues rect')].slice(5).some(r => r.height.baseVal.value > 0)`)
+	b.await(`document.querySelectorAll('#waiting-tenants td:first-child').length >= 2 && document.querySelectorAll('#waiting-queries a').length > 3`)
 	b.screenshot("overview")
+	b.await(`(link => link && (location.hash = link.hash))(document.querySelector('#waiting-queries a'))`)
+	b.awaitText("Where the time went")
+	b.screenshot("query")
+	b.fitsAPhone("query")
+	b.do(chromedp.Click(`#tabs a[href="#queries="]`))
+	b.awaitText("Longest waits")
+	b.screenshot("queries")
+	b.await(`(link => link && (location.hash = link.hash))(document.querySelector('#sums a[href^="#coflow="]'))`)
+	b.await(`/Waited for the network.*Where its time went/s.test(document.querySelector('#coflow').innerText)`)
+	b.screenshot("ended")
+	b.do(chromedp.Click(".brand"))
+	b.awaitText("Queries by network wait")
 	// So early, the very largest can be a short shuffle, which would end before it is explained.
 	b.await(`(link => link && (location.hash = link.hash))([...document.querySelectorAll('#largest a')].findLast(a => a.innerText.startsWith('nightly')))`)
 	b.awaitText("where 0 goes first")
@@ -245,6 +260,51 @@ func (largeCluster) GetHistory(context.Context, *apiv1.GetHistoryRequest) (*apiv
 	return h, nil
 }
 
+const longName = "spark/the-nightly-report-of-all-regions/application_1736040000_0042-9f3a11c2/alice/query-17"
+
+func (largeCluster) SumRecords(context.Context, *apiv1.SumRecordsRequest) (*apiv1.SumRecordsResponse, error) {
+	spent := func(waited float64) *apiv1.Spent {
+		return &apiv1.Spent{Coflows: 9, Seconds: 900, WaitedSeconds: waited, Ahead: []*apiv1.TenantAhead{{Tenant: "team-0", Seconds: waited / 2}}}
+	}
+	sum := &apiv1.SumRecordsResponse{Total: spent(400), MayLack: "This may lack coflows."}
+	for t := range 40 {
+		tenant := fmt.Sprint("team-", t)
+		sum.Tenants = append(sum.Tenants, &apiv1.RecordGroup{Tenant: tenant, Spent: spent(400 / float64(1+t))})
+		sum.Queries = append(sum.Queries, &apiv1.RecordGroup{Tenant: tenant, Query: longName, Spent: spent(40 / float64(1+t))})
+	}
+	return sum, nil
+}
+
+func (largeCluster) ListRecords(context.Context, *apiv1.ListRecordsRequest) (*apiv1.ListRecordsResponse, error) {
+	now, spent := timestamppb.Now(), &apiv1.Spent{Coflows: 1}
+	return &apiv1.ListRecordsResponse{Records: []*apiv1.Record{
+		{Id: 1, Name: "alice on 7337", Inferred: true, State: apiv1.State_STATE_UNVERIFIED, BeganAt: now, EndedAt: now, Spent: spent},
+		{Id: 2, Name: "sealed", State: apiv1.State_STATE_UNVERIFIED, BeganAt: now, EndedAt: now, Spent: spent},
+	}}, nil
+}
+
+func TestThePageLeadsWithWaitsAndTellsThemTruly(t *testing.T) {
+	b := newTab(t)
+	b.open(newRelay(t).URL)
+	b.awaitText("This may lack coflows.")
+	b.await(`document.querySelector('#overview > *').contains(document.querySelector('#waiting-tenants td'))`)
+	widths := `[...document.querySelectorAll('%s .bar > :first-child')].map(bar => bar.getBoundingClientRect().width)`
+	for _, table := range []string{"#waiting-tenants", "#waiting-queries", "#shares"} { // In each, the most is 40 times the least.
+		b.await(fmt.Sprintf(widths+".length == 40", table))
+		got := evaluate[[]float64](b, fmt.Sprintf(widths, table))
+		if math.Abs(slices.Max(got)/slices.Min(got)-40) > 1 {
+			t.Errorf("the bars of %s are %v long", table, got)
+		}
+	}
+	b.await(`(name => {
+		const cell = name.getBoundingClientRect(), text = name.firstChild.getBoundingClientRect();
+		return text.left < cell.left && Math.abs(text.right - cell.right) < 1 })(document.querySelector('#waiting-queries .name'))`)
+	b.do(chromedp.Click("#waiting-queries a"))
+	b.await(`/alice on 7337 \(inferred\)\s+–\s+ended.*sealed\s+–\s+unverified/s.test(document.querySelector('#sums').innerText)`)
+	b.await(fmt.Sprintf(`document.querySelector('#choice input').value == %q`, longName))
+	b.fitsAPhone("queries")
+}
+
 func newRelay(t *testing.T) *web.Relay {
 	relay, err := web.NewRelay("127.0.0.1:0", largeCluster{})
 	check(t, err)
@@ -259,9 +319,11 @@ func TestTwoThousandHostsStayReadable(t *testing.T) {
 	b.open(relay.URL)
 	b.awaitText("Silent: h1234. At the floor: h700, h701, h702, h703, h704, h705, and 4 more. Fullest: h1999 ingress, ")
 	b.await(`!location.href.includes('key') && document.querySelector('#shares td').innerText == 'team-39'`)
+	b.awaitText("This may lack coflows.")
+	evaluate[bool](b, `document.querySelector('#maps').scrollIntoView(), true`)
 	b.await(`document.querySelectorAll('.map i').length == 4000 && [...document.querySelectorAll('.map i')].every(cell => {
 		const box = cell.getBoundingClientRect();
-		return box.width >= 6 && box.height >= 6 && box.bottom <= innerHeight && box.right <= innerWidth })`)
+		return box.width >= 6 && box.height >= 6 && box.top >= 0 && box.bottom <= innerHeight && box.right <= innerWidth })`)
 	at := evaluate[[]float64](b, `(box => [box.x + 3, box.y + 3])(document.querySelector('#ingress').lastChild.getBoundingClientRect())`)
 	b.do(chromedp.MouseClickXY(at[0], at[1]))
 	b.awaitText("h1999 ingress: 100% of 25 Gbps")

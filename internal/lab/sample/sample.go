@@ -58,8 +58,8 @@ func Play(ctx context.Context, c *cluster.Cluster) {
 		}
 		for _, kind := range shuffleKinds {
 			jobs.Go(func() {
-				for n := 1; ctx.Err() == nil; n++ {
-					kind.shuffle(ctx, fmt.Sprint(kind.name, "-", n), clients, coflow.Rate(c.Config.Hosts[0].Capacity))
+				for n := 0; ctx.Err() == nil; n++ {
+					kind.shuffle(ctx, fmt.Sprintf("%s/sample/run-1/query-%d/stage-%d", kind.name, 1+n/3, n%3), clients, coflow.Rate(c.Config.Hosts[0].Capacity))
 					select {
 					case <-time.After(rand.N(2 * kind.pause)):
 					case <-ctx.Done():

@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -55,11 +53,11 @@ func adminCommand(cmd *cobra.Command, call adminCall) *cobra.Command {
 }
 
 func emitAnswer(cmd *cobra.Command, answer proto.Message, forPeople func(io.Writer)) error {
-	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(answer)
+	text, err := apiJSON(answer)
 	if err != nil {
 		return err
 	}
-	return emit(cmd, json.RawMessage(text), forPeople)
+	return emit(cmd, text, forPeople)
 }
 
 // inPlainWords reduces a coordinator's error to its reason. The error's code decides only the exit code.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func init() {
@@ -247,20 +248,48 @@ func newListCommand() *cobra.Command {
 		GroupID: groupJobs,
 		Short:   "List coflows, newest first",
 		Long: `List shows the registered coflows, and then those that agents have inferred from connections which nobody claims.
-An inferred one ends as unverified. Explain takes its ID, and no other command does. The limit holds for each kind.`,
-		Example: "  shufflefair list --state queued,active",
-		Args:    cobra.NoArgs,
+An inferred one shows as ended, which is unverified to --state and in JSON. Explain takes its ID, and no other command does.
+The limit holds for each kind.
+
+By itself it has only the last few minutes. With --since, --until or --app it reads the records of ended coflows, which are kept
+for a week, and shows each one's wait for the network and the tenant that was most in its way. Tiny coflows are summed by application.
+If records may be missing, it says so on stderr.`,
+		Example: `  shufflefair list --state queued,active
+  shufflefair list --app nightly --since 13:55 --until 14:05
+  shufflefair list --since 2027-01-31 --until 2027-02-01 --jsonl > records.jsonl`,
+		Args: cobra.NoArgs,
 	}
 	var filter client.Filter
 	states := cmd.Flags().StringSlice("state", nil, "only these `states`: queued, active, complete, cancelled, failed or unverified")
 	cmd.Flags().StringVar(&filter.Tenant, "tenant", "", "with an administrator's token, only this tenant's")
 	cmd.Flags().IntVar(&filter.Limit, "limit", 100, "list at most this many; 0 for all")
-	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+	records := addRecordFlags(cmd)
+	// This only changes the format. It is off because people read tables. Turn it on to feed another store.
+	// See journal/decisions/yesterdays-records.md.
+	export := cmd.Flags().Bool("jsonl", false, "write only the records, as a line of JSON each, and all of them unless --limit is given")
+	clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
 		filter.States = make([]client.State, len(*states))
 		for i, name := range *states {
 			if err := filter.States[i].UnmarshalText([]byte(name)); err != nil {
 				return badInput(err)
 			}
+		}
+		if records.areGiven() || *export {
+			chosen, err := records.filter(filter.Tenant, time.Now())
+			if err != nil {
+				return err
+			}
+			for _, state := range slices.Compact(slices.Sorted(slices.Values(filter.States))) {
+				chosen.States = append(chosen.States, apiv1.State(state))
+			}
+			if filter.Limit < 0 {
+				return badInputf("--limit is %d: give a count, or 0 for all", filter.Limit)
+			} else if !*export {
+				return listRecords(ctx, cmd, c, filter, chosen)
+			} else if !cmd.Flags().Changed("limit") {
+				filter.Limit = 0
+			}
+			return exportRecords(cmd, c, chosen, filter.Limit)
 		}
 		found, err := c.List(ctx, filter)
 		if err != nil {
@@ -273,11 +302,13 @@ An inferred one ends as unverified. Explain takes its ID, and no other command d
 		return emit(cmd, map[string]any{"coflows": found, "inferred": inferred}, func(w io.Writer) {
 			t := newTable(w, "id", "tenant", "name", "state", "flows", "delivered", "time")
 			for _, cf := range slices.Concat(found, inferred) {
-				t.row(cf.ID, cf.Tenant, cf.Name, cf.State, sealedFlows(cf), deliveredBytes(cf), lifetime(cf))
+				t.row(cf.ID, cf.Tenant, cf.Name, stateWord(cf.State, cf.Inferred), sealedFlows(cf), deliveredBytes(cf), lifetime(cf))
 			}
 			t.flush()
 		})
 	})
+	cmd.MarkFlagsMutuallyExclusive("json", "jsonl")
+	return cmd
 }
 
 func summary(cf client.Coflow) string {

@@ -48,6 +48,7 @@ type Cluster struct {
 	Paths        Paths         `toml:"paths" comment:"Relative paths start from this file's directory."`
 	Settings     Settings      `toml:"settings" comment:"Settings, admission, tenants and hosts seed a new cluster. Afterwards, change them live with the CLI."`
 	Admission    Admission     `toml:"admission"`
+	History      History       `toml:"history,omitempty"`
 	InPlace      InPlace       `toml:"in_place,omitempty"`
 	Coordinators []Coordinator `toml:"coordinators"`
 	Tenants      []Tenant      `toml:"tenants,omitempty"`
@@ -94,6 +95,24 @@ type Admission struct {
 	MaxQueued    int      `toml:"max_queued,omitempty"`    // for each tenant, so that only its own flood gets it refused
 	AbandonAfter Duration `toml:"abandon_after,omitempty"` // a coflow that shows no life for this long fails
 	KeepEnded    Duration `toml:"keep_ended,omitempty"`    // an ended coflow stays visible for this long
+}
+
+// History says where a coordinator keeps the records of ended coflows, and how many. A zero leaves the default.
+type History struct {
+	Dir          string   `toml:"dir,omitempty"`
+	KeepFor      Duration `toml:"keep_for,omitempty"`
+	MaxMegabytes int      `toml:"max_megabytes,omitempty"`
+}
+
+func (h History) check() error {
+	const longest, largest = Duration(10 * 365 * 24 * time.Hour), 100_000
+	if h.KeepFor != 0 && (h.KeepFor < Duration(time.Minute) || h.KeepFor > longest) {
+		return fmt.Errorf("keep_for is %v: give from 1m to %v", time.Duration(h.KeepFor), time.Duration(longest))
+	}
+	if h.MaxMegabytes != 0 && (h.MaxMegabytes < 2 || h.MaxMegabytes > largest) {
+		return fmt.Errorf("max_megabytes is %d: give from 2 to %d", h.MaxMegabytes, largest)
+	}
+	return nil
 }
 
 // A Coordinator is one member. Its addresses are those that others dial; the Listen ones, if set, are what it binds.
@@ -168,8 +187,8 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range []*string{&c.Paths.Credentials, &c.Paths.Data, &c.Paths.Socket} {
-		if !filepath.IsAbs(*p) {
+	for _, p := range []*string{&c.Paths.Credentials, &c.Paths.Data, &c.Paths.Socket, &c.History.Dir} {
+		if !filepath.IsAbs(*p) && (*p != "" || p != &c.History.Dir) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
 	}

@@ -39,6 +39,7 @@ func (c *Cluster) Validate() error {
 	if len(c.Coordinators) == 0 {
 		v.note("coordinators", errors.New("there are none: list 3 or 5, or 1 for a trial"))
 	}
+	v.note("history", c.History.check())
 	v.note("in_place", c.InPlace.check(c.TunnelPorts))
 	v.tokens("admin_token_hashes", c.AdminTokens)
 	for _, member := range c.Coordinators {

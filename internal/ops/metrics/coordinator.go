@@ -9,6 +9,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/coordinator/explain"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
@@ -47,6 +48,7 @@ func (m *Coordinator) Serve(c *coordinator.Coordinator, n *config.Node[config.Co
 		problem: func() string { return c.Stats().Replica.Problem },
 		measure: func(s scrape) {
 			s.member(c.Stats())
+			s.history(c.Records())
 			if picture := c.Summary(); picture != nil {
 				s.tenants(c, picture)
 				s.hosts(picture)
@@ -77,6 +79,12 @@ func (s scrape) member(c coordinator.Stats) {
 	s.counter("leases_total", "Leases sent to agents.", float64(c.Control.Leases))
 	s.counter("leases_dropped_total", "Leases that made way for a newer one, or had no agent to go to.", float64(c.Control.LeasesDropped))
 	s.counter("planner_busy_seconds_total", "Time spent under the planner's lock. At a rate near 1, the leader is at its limit.", c.PlannerBusy.Seconds())
+}
+
+func (s scrape) history(h history.Stats) {
+	s.gauge("history_bytes", "What this member's records of ended coflows take on its disk.", float64(h.Bytes))
+	s.gauge("history_failing", "Whether this member cannot store records. Its log says why, and scheduling goes on.", flag(h.Problem != nil))
+	s.gauge("history_queued", "Records and batches that wait for the disk. Beyond 50,000 the oldest are left to the other members.", float64(h.Queued))
 }
 
 const turnedAway = "Connections and requests that were refused, for their credentials or for lack of room. The log says why."

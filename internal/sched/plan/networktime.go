@@ -28,14 +28,6 @@ func (t *NetworkTime) Add(host coflow.Host, ports *[2]wire.PortCoflow, capacity 
 // Waited is the time that went to other traffic, or to faults.
 func (t NetworkTime) Waited() time.Duration { return max(t.Busy-t.Alone, 0) }
 
-// NetworkTime returns that of an active coflow, so far.
-func (p *Planner) NetworkTime(id coflow.ID) NetworkTime {
-	if c := p.activeCoflow(id); c != nil {
-		return c.networkTime()
-	}
-	return NetworkTime{}
-}
-
 func (c *activeCoflow) networkTime() (t NetworkTime) {
 	for hc := range c.hosts.all {
 		t.Add(hc.id, &hc.ports, hc.host.portRate())

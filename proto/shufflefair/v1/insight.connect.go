@@ -49,11 +49,17 @@ const (
 	// InsightServiceGetHistoryProcedure is the fully-qualified name of the InsightService's GetHistory
 	// RPC.
 	InsightServiceGetHistoryProcedure = "/shufflefair.v1.InsightService/GetHistory"
+	// InsightServiceListRecordsProcedure is the fully-qualified name of the InsightService's
+	// ListRecords RPC.
+	InsightServiceListRecordsProcedure = "/shufflefair.v1.InsightService/ListRecords"
+	// InsightServiceSumRecordsProcedure is the fully-qualified name of the InsightService's SumRecords
+	// RPC.
+	InsightServiceSumRecordsProcedure = "/shufflefair.v1.InsightService/SumRecords"
 )
 
 // InsightServiceClient is a client for the shufflefair.v1.InsightService service.
 type InsightServiceClient interface {
-	// Explain says why a coflow goes no faster. It watches an active one for up to a second.
+	// Explain says why a coflow goes no faster. It watches an active one for up to a second, and reads an ended one's record.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
@@ -67,6 +73,10 @@ type InsightServiceClient interface {
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
+	// ListRecords gives the records of ended coflows, the last to begin first. They survive failovers, by default for a week.
+	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
+	// SumRecords adds records up, and says where their time went. With an application, it explains that.
+	SumRecords(context.Context, *SumRecordsRequest) (*SumRecordsResponse, error)
 }
 
 // NewInsightServiceClient constructs a client for the shufflefair.v1.InsightService service. By
@@ -122,6 +132,18 @@ func NewInsightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(insightServiceMethods.ByName("GetHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		listRecords: connect.NewClient[ListRecordsRequest, ListRecordsResponse](
+			httpClient,
+			baseURL+InsightServiceListRecordsProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("ListRecords")),
+			connect.WithClientOptions(opts...),
+		),
+		sumRecords: connect.NewClient[SumRecordsRequest, SumRecordsResponse](
+			httpClient,
+			baseURL+InsightServiceSumRecordsProcedure,
+			connect.WithSchema(insightServiceMethods.ByName("SumRecords")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -134,6 +156,8 @@ type insightServiceClient struct {
 	getUsage     *connect.Client[GetUsageRequest, GetUsageResponse]
 	getHost      *connect.Client[GetHostRequest, GetHostResponse]
 	getHistory   *connect.Client[GetHistoryRequest, GetHistoryResponse]
+	listRecords  *connect.Client[ListRecordsRequest, ListRecordsResponse]
+	sumRecords   *connect.Client[SumRecordsRequest, SumRecordsResponse]
 }
 
 // Explain calls shufflefair.v1.InsightService.Explain.
@@ -199,9 +223,27 @@ func (c *insightServiceClient) GetHistory(ctx context.Context, req *GetHistoryRe
 	return nil, err
 }
 
+// ListRecords calls shufflefair.v1.InsightService.ListRecords.
+func (c *insightServiceClient) ListRecords(ctx context.Context, req *ListRecordsRequest) (*ListRecordsResponse, error) {
+	response, err := c.listRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SumRecords calls shufflefair.v1.InsightService.SumRecords.
+func (c *insightServiceClient) SumRecords(ctx context.Context, req *SumRecordsRequest) (*SumRecordsResponse, error) {
+	response, err := c.sumRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InsightServiceHandler is an implementation of the shufflefair.v1.InsightService service.
 type InsightServiceHandler interface {
-	// Explain says why a coflow goes no faster. It watches an active one for up to a second.
+	// Explain says why a coflow goes no faster. It watches an active one for up to a second, and reads an ended one's record.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// GetOverview is what the dashboard draws. It is about a second old. With no leader it has only the members.
 	GetOverview(context.Context, *GetOverviewRequest) (*GetOverviewResponse, error)
@@ -215,6 +257,10 @@ type InsightServiceHandler interface {
 	GetHost(context.Context, *GetHostRequest) (*GetHostResponse, error)
 	// GetHistory has a sample for every 10 s of the last hour, or since this leader took over, oldest first.
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
+	// ListRecords gives the records of ended coflows, the last to begin first. They survive failovers, by default for a week.
+	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
+	// SumRecords adds records up, and says where their time went. With an application, it explains that.
+	SumRecords(context.Context, *SumRecordsRequest) (*SumRecordsResponse, error)
 }
 
 // NewInsightServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -266,6 +312,18 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(insightServiceMethods.ByName("GetHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	insightServiceListRecordsHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceListRecordsProcedure,
+		svc.ListRecords,
+		connect.WithSchema(insightServiceMethods.ByName("ListRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
+	insightServiceSumRecordsHandler := connect.NewUnaryHandlerSimple(
+		InsightServiceSumRecordsProcedure,
+		svc.SumRecords,
+		connect.WithSchema(insightServiceMethods.ByName("SumRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/shufflefair.v1.InsightService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InsightServiceExplainProcedure:
@@ -282,6 +340,10 @@ func NewInsightServiceHandler(svc InsightServiceHandler, opts ...connect.Handler
 			insightServiceGetHostHandler.ServeHTTP(w, r)
 		case InsightServiceGetHistoryProcedure:
 			insightServiceGetHistoryHandler.ServeHTTP(w, r)
+		case InsightServiceListRecordsProcedure:
+			insightServiceListRecordsHandler.ServeHTTP(w, r)
+		case InsightServiceSumRecordsProcedure:
+			insightServiceSumRecordsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -317,4 +379,12 @@ func (UnimplementedInsightServiceHandler) GetHost(context.Context, *GetHostReque
 
 func (UnimplementedInsightServiceHandler) GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.GetHistory is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.ListRecords is not implemented"))
+}
+
+func (UnimplementedInsightServiceHandler) SumRecords(context.Context, *SumRecordsRequest) (*SumRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("shufflefair.v1.InsightService.SumRecords is not implemented"))
 }

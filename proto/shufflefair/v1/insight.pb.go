@@ -9,6 +9,7 @@ package apiv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -107,9 +108,14 @@ func (Limit) EnumDescriptor() ([]byte, []int) {
 	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{0}
 }
 
+// Give either the id or the name.
 type ExplainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It stands for the newest coflow that has had it.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// For an administrator, whose name it is.
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +157,20 @@ func (x *ExplainRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *ExplainRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExplainRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type ExplainResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Coflow *Coflow                `protobuf:"bytes,1,opt,name=coflow,proto3" json:"coflow,omitempty"`
@@ -172,8 +192,9 @@ type ExplainResponse struct {
 	DeliveredBytes float64 `protobuf:"fixed64,11,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
 	// With LIMIT_PATH, the slowest 32.
 	CongestedPaths []*CongestedPath `protobuf:"bytes,13,rep,name=congested_paths,json=congestedPaths,proto3" json:"congested_paths,omitempty"`
-	// This is set once it has ended, if this leader saw that.
+	// These are set once it has ended, if that is known.
 	NetworkTime   *NetworkTime `protobuf:"bytes,12,opt,name=network_time,json=networkTime,proto3" json:"network_time,omitempty"`
+	Record        *Record      `protobuf:"bytes,14,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +320,819 @@ func (x *ExplainResponse) GetNetworkTime() *NetworkTime {
 	return nil
 }
 
+func (x *ExplainResponse) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// A Record is what is kept of one ended coflow, or of several tiny ones of one application.
+type Record struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 in a sum.
+	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// In a sum, what the coflows' names began with.
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// As in UsageRow.
+	Application string `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
+	Job         string `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
+	Inferred    bool   `protobuf:"varint,6,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// Unspecified in a sum.
+	State   State                  `protobuf:"varint,7,opt,name=state,proto3,enum=shufflefair.v1.State" json:"state,omitempty"`
+	Reason  string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	BeganAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	EndedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	Spent   *Spent                 `protobuf:"bytes,11,opt,name=spent,proto3" json:"spent,omitempty"`
+	// The port at which it waited longest, if it has waited: a host, and "egress" or "ingress".
+	WorstHost string `protobuf:"bytes,12,opt,name=worst_host,json=worstHost,proto3" json:"worst_host,omitempty"`
+	WorstSide string `protobuf:"bytes,13,opt,name=worst_side,json=worstSide,proto3" json:"worst_side,omitempty"`
+	// It may still change: its hosts have a few seconds to report, and a sum is open for ten.
+	Provisional   bool `protobuf:"varint,14,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Record) Reset() {
+	*x = Record{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Record) ProtoMessage() {}
+
+func (x *Record) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Record.ProtoReflect.Descriptor instead.
+func (*Record) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Record) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Record) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Record) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Record) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *Record) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Record) GetInferred() bool {
+	if x != nil {
+		return x.Inferred
+	}
+	return false
+}
+
+func (x *Record) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *Record) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Record) GetBeganAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeganAt
+	}
+	return nil
+}
+
+func (x *Record) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
+}
+
+func (x *Record) GetSpent() *Spent {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+func (x *Record) GetWorstHost() string {
+	if x != nil {
+		return x.WorstHost
+	}
+	return ""
+}
+
+func (x *Record) GetWorstSide() string {
+	if x != nil {
+		return x.WorstSide
+	}
+	return ""
+}
+
+func (x *Record) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+// Spent is where the time of some coflows went, summed over them.
+type Spent struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Coflows            uint32                 `protobuf:"varint,1,opt,name=coflows,proto3" json:"coflows,omitempty"`
+	Bytes              float64                `protobuf:"fixed64,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	BytesAreLowerBound bool                   `protobuf:"varint,3,opt,name=bytes_are_lower_bound,json=bytesAreLowerBound,proto3" json:"bytes_are_lower_bound,omitempty"`
+	// From registration to end. The next three are parts of it, and the rest was the job's own.
+	Seconds          float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	AdmissionSeconds float64 `protobuf:"fixed64,5,opt,name=admission_seconds,json=admissionSeconds,proto3" json:"admission_seconds,omitempty"`
+	// As in NetworkTime.
+	AloneSeconds  float64 `protobuf:"fixed64,6,opt,name=alone_seconds,json=aloneSeconds,proto3" json:"alone_seconds,omitempty"`
+	WaitedSeconds float64 `protobuf:"fixed64,7,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	// The parts of waited_seconds in which a tenant's bytes went first, the largest first. The rest went to a cap, an uplink,
+	// slow hosts or a fault.
+	Ahead []*TenantAhead `protobuf:"bytes,8,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	// One of them ended just as the leader changed, so its time on the network may be too low.
+	TimesAreLowerBound bool `protobuf:"varint,9,opt,name=times_are_lower_bound,json=timesAreLowerBound,proto3" json:"times_are_lower_bound,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Spent) Reset() {
+	*x = Spent{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spent) ProtoMessage() {}
+
+func (x *Spent) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spent.ProtoReflect.Descriptor instead.
+func (*Spent) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Spent) GetCoflows() uint32 {
+	if x != nil {
+		return x.Coflows
+	}
+	return 0
+}
+
+func (x *Spent) GetBytes() float64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Spent) GetBytesAreLowerBound() bool {
+	if x != nil {
+		return x.BytesAreLowerBound
+	}
+	return false
+}
+
+func (x *Spent) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Spent) GetAdmissionSeconds() float64 {
+	if x != nil {
+		return x.AdmissionSeconds
+	}
+	return 0
+}
+
+func (x *Spent) GetAloneSeconds() float64 {
+	if x != nil {
+		return x.AloneSeconds
+	}
+	return 0
+}
+
+func (x *Spent) GetWaitedSeconds() float64 {
+	if x != nil {
+		return x.WaitedSeconds
+	}
+	return 0
+}
+
+func (x *Spent) GetAhead() []*TenantAhead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *Spent) GetTimesAreLowerBound() bool {
+	if x != nil {
+		return x.TimesAreLowerBound
+	}
+	return false
+}
+
+type TenantAhead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be the coflow's own. It is empty for one that is unknown, or for the least of very many.
+	Tenant        string  `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Seconds       float64 `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantAhead) Reset() {
+	*x = TenantAhead{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantAhead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantAhead) ProtoMessage() {}
+
+func (x *TenantAhead) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantAhead.ProtoReflect.Descriptor instead.
+func (*TenantAhead) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TenantAhead) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TenantAhead) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+// Whatever is unset matches all.
+type RecordFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coflow ran at some time between these.
+	Since *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	// For an administrator, only this tenant's.
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The start of a name up to a slash, or one of its first three parts, such as Spark's name or ID of an application.
+	// An inferred coflow goes by its application.
+	Application string  `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
+	States      []State `protobuf:"varint,5,rep,packed,name=states,proto3,enum=shufflefair.v1.State" json:"states,omitempty"`
+	// A part of the name, in any case.
+	Text          string `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordFilter) Reset() {
+	*x = RecordFilter{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordFilter) ProtoMessage() {}
+
+func (x *RecordFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordFilter.ProtoReflect.Descriptor instead.
+func (*RecordFilter) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordFilter) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *RecordFilter) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *RecordFilter) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RecordFilter) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *RecordFilter) GetStates() []State {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *RecordFilter) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+// A Gap says that an answer may lack coflows which ended in some period.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Gap) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Gap) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+type ListRecordsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Filter *RecordFilter          `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	// 100 if unset, and 1000 at most.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last page's next.
+	Page          string `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecordsRequest) Reset() {
+	*x = ListRecordsRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordsRequest) ProtoMessage() {}
+
+func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListRecordsRequest) GetFilter() *RecordFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ListRecordsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRecordsRequest) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+type ListRecordsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Empty on the last page. Any other may be short, since a search for a text stops after half a second.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Oldest first.
+	Gaps []*Gap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The gaps in plain words, or empty if there are none.
+	MayLack       string `protobuf:"bytes,4,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecordsResponse) Reset() {
+	*x = ListRecordsResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordsResponse) ProtoMessage() {}
+
+func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRecordsResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ListRecordsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ListRecordsResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ListRecordsResponse) GetMayLack() string {
+	if x != nil {
+		return x.MayLack
+	}
+	return ""
+}
+
+type SumRecordsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Filter        *RecordFilter          `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumRecordsRequest) Reset() {
+	*x = SumRecordsRequest{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumRecordsRequest) ProtoMessage() {}
+
+func (x *SumRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumRecordsRequest.ProtoReflect.Descriptor instead.
+func (*SumRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SumRecordsRequest) GetFilter() *RecordFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+type SumRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It takes in the newest 20,000 records at most. Any older ones are a gap.
+	Total    *Spent     `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
+	Verdict  string     `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Findings []*Finding `protobuf:"bytes,3,rep,name=findings,proto3" json:"findings,omitempty"`
+	// Each list has those first that have waited longest: all tenants, 20 queries and 10 coflows.
+	Tenants       []*RecordGroup `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Queries       []*RecordGroup `protobuf:"bytes,5,rep,name=queries,proto3" json:"queries,omitempty"`
+	Coflows       []*Record      `protobuf:"bytes,6,rep,name=coflows,proto3" json:"coflows,omitempty"`
+	Gaps          []*Gap         `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	MayLack       string         `protobuf:"bytes,8,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumRecordsResponse) Reset() {
+	*x = SumRecordsResponse{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumRecordsResponse) ProtoMessage() {}
+
+func (x *SumRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumRecordsResponse.ProtoReflect.Descriptor instead.
+func (*SumRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SumRecordsResponse) GetTotal() *Spent {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *SumRecordsResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetTenants() []*RecordGroup {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetQueries() []*RecordGroup {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetCoflows() []*Record {
+	if x != nil {
+		return x.Coflows
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *SumRecordsResponse) GetMayLack() string {
+	if x != nil {
+		return x.MayLack
+	}
+	return ""
+}
+
+// A RecordGroup is a tenant's coflows, or those of one query. A query's have names that differ only after their last slash.
+type RecordGroup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// It can be given as a filter's application. It is empty for a whole tenant.
+	Query         string `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	Spent         *Spent `protobuf:"bytes,3,opt,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordGroup) Reset() {
+	*x = RecordGroup{}
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordGroup) ProtoMessage() {}
+
+func (x *RecordGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordGroup.ProtoReflect.Descriptor instead.
+func (*RecordGroup) Descriptor() ([]byte, []int) {
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecordGroup) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RecordGroup) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *RecordGroup) GetSpent() *Spent {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
 // A NetworkTime is the part of a coflow's time for which its programs were ready, and only the network held it back.
 type NetworkTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +1140,7 @@ type NetworkTime struct {
 	AloneSeconds float64 `protobuf:"fixed64,1,opt,name=alone_seconds,json=aloneSeconds,proto3" json:"alone_seconds,omitempty"`
 	// What it took beyond that, behind other traffic or in faults.
 	WaitedSeconds float64 `protobuf:"fixed64,2,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
-	// The receiver that waited longest.
+	// Where it waited longest.
 	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -314,7 +1148,7 @@ type NetworkTime struct {
 
 func (x *NetworkTime) Reset() {
 	*x = NetworkTime{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +1160,7 @@ func (x *NetworkTime) String() string {
 func (*NetworkTime) ProtoMessage() {}
 
 func (x *NetworkTime) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[2]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +1173,7 @@ func (x *NetworkTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkTime.ProtoReflect.Descriptor instead.
 func (*NetworkTime) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{2}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NetworkTime) GetAloneSeconds() float64 {
@@ -375,7 +1209,7 @@ type CongestedPath struct {
 
 func (x *CongestedPath) Reset() {
 	*x = CongestedPath{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +1221,7 @@ func (x *CongestedPath) String() string {
 func (*CongestedPath) ProtoMessage() {}
 
 func (x *CongestedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[3]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +1234,7 @@ func (x *CongestedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CongestedPath.ProtoReflect.Descriptor instead.
 func (*CongestedPath) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{3}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CongestedPath) GetFrom() string {
@@ -434,7 +1268,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +1280,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[4]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +1293,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{4}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finding) GetTopic() string {
@@ -494,7 +1328,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +1340,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[5]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +1353,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{5}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Placement) GetQueue() uint32 {
@@ -595,7 +1429,7 @@ type CoflowPort struct {
 
 func (x *CoflowPort) Reset() {
 	*x = CoflowPort{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +1441,7 @@ func (x *CoflowPort) String() string {
 func (*CoflowPort) ProtoMessage() {}
 
 func (x *CoflowPort) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[6]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +1454,7 @@ func (x *CoflowPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoflowPort.ProtoReflect.Descriptor instead.
 func (*CoflowPort) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{6}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CoflowPort) GetHost() string {
@@ -717,7 +1551,7 @@ type ActiveCoflow struct {
 
 func (x *ActiveCoflow) Reset() {
 	*x = ActiveCoflow{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +1563,7 @@ func (x *ActiveCoflow) String() string {
 func (*ActiveCoflow) ProtoMessage() {}
 
 func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[7]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +1576,7 @@ func (x *ActiveCoflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveCoflow.ProtoReflect.Descriptor instead.
 func (*ActiveCoflow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{7}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ActiveCoflow) GetId() uint64 {
@@ -809,7 +1643,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1655,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[8]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1668,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{8}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
 }
 
 type GetOverviewResponse struct {
@@ -872,7 +1706,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1718,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[9]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1731,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{9}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOverviewResponse) GetCluster() string {
@@ -1052,7 +1886,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1898,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[10]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1911,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{10}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostLoad) GetName() string {
@@ -1154,7 +1988,7 @@ type QueueLoad struct {
 
 func (x *QueueLoad) Reset() {
 	*x = QueueLoad{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +2000,7 @@ func (x *QueueLoad) String() string {
 func (*QueueLoad) ProtoMessage() {}
 
 func (x *QueueLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[11]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +2013,7 @@ func (x *QueueLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueLoad.ProtoReflect.Descriptor instead.
 func (*QueueLoad) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{11}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueueLoad) GetCoflows() uint32 {
@@ -1214,7 +2048,7 @@ type TenantShare struct {
 
 func (x *TenantShare) Reset() {
 	*x = TenantShare{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +2060,7 @@ func (x *TenantShare) String() string {
 func (*TenantShare) ProtoMessage() {}
 
 func (x *TenantShare) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[12]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +2073,7 @@ func (x *TenantShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantShare.ProtoReflect.Descriptor instead.
 func (*TenantShare) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{12}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TenantShare) GetTenant() string {
@@ -1306,7 +2140,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +2152,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[13]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +2165,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{13}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Completion) GetId() uint64 {
@@ -1384,7 +2218,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +2230,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[14]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +2243,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{14}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SearchRequest) GetText() string {
@@ -1457,7 +2291,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +2303,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[15]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +2316,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{15}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SearchResponse) GetCoflows() []*Coflow {
@@ -1534,7 +2368,7 @@ type ListInferredRequest struct {
 
 func (x *ListInferredRequest) Reset() {
 	*x = ListInferredRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +2380,7 @@ func (x *ListInferredRequest) String() string {
 func (*ListInferredRequest) ProtoMessage() {}
 
 func (x *ListInferredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[16]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +2393,7 @@ func (x *ListInferredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInferredRequest.ProtoReflect.Descriptor instead.
 func (*ListInferredRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{16}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListInferredRequest) GetStates() []State {
@@ -1592,7 +2426,7 @@ type ListInferredResponse struct {
 
 func (x *ListInferredResponse) Reset() {
 	*x = ListInferredResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +2438,7 @@ func (x *ListInferredResponse) String() string {
 func (*ListInferredResponse) ProtoMessage() {}
 
 func (x *ListInferredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[17]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +2451,7 @@ func (x *ListInferredResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInferredResponse.ProtoReflect.Descriptor instead.
 func (*ListInferredResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{17}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListInferredResponse) GetCoflows() []*Coflow {
@@ -1638,7 +2472,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +2484,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[18]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +2497,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{18}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetUsageRequest) GetFirstDay() string {
@@ -1698,7 +2532,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2544,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[19]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2557,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{19}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetUsageResponse) GetRows() []*UsageRow {
@@ -1775,7 +2609,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +2621,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[20]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +2634,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{20}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UsageRow) GetDay() string {
@@ -1840,7 +2674,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2686,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[21]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2699,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{21}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -1890,7 +2724,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2736,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[22]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2749,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{22}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -1958,7 +2792,7 @@ type HostSample struct {
 
 func (x *HostSample) Reset() {
 	*x = HostSample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2804,7 @@ func (x *HostSample) String() string {
 func (*HostSample) ProtoMessage() {}
 
 func (x *HostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[23]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2817,7 @@ func (x *HostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSample.ProtoReflect.Descriptor instead.
 func (*HostSample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{23}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HostSample) GetSecondsAgo() uint32 {
@@ -2015,7 +2849,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2861,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[24]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2874,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{24}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{34}
 }
 
 type GetHistoryResponse struct {
@@ -2052,7 +2886,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2898,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[25]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2911,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{25}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetHistoryResponse) GetSamples() []*Sample {
@@ -2105,7 +2939,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2951,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_shufflefair_v1_insight_proto_msgTypes[26]
+	mi := &file_shufflefair_v1_insight_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2964,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{26}
+	return file_shufflefair_v1_insight_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sample) GetSecondsAgo() uint32 {
@@ -2186,9 +3020,11 @@ var File_shufflefair_v1_insight_proto protoreflect.FileDescriptor
 
 const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\n" +
-	"\x1cshufflefair/v1/insight.proto\x12\x0eshufflefair.v1\x1a\x1ashufflefair/v1/admin.proto\x1a\x1bshufflefair/v1/coflow.proto\" \n" +
+	"\x1cshufflefair/v1/insight.proto\x12\x0eshufflefair.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ashufflefair/v1/admin.proto\x1a\x1bshufflefair/v1/coflow.proto\"L\n" +
 	"\x0eExplainRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xfe\x04\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\xae\x05\n" +
 	"\x0fExplainResponse\x12.\n" +
 	"\x06coflow\x18\x01 \x01(\v2\x16.shufflefair.v1.CoflowR\x06coflow\x12+\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x15.shufflefair.v1.LimitR\x05limit\x12\x18\n" +
@@ -2206,7 +3042,73 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	" \x03(\v2\x1a.shufflefair.v1.CoflowPortR\x05ports\x12'\n" +
 	"\x0fdelivered_bytes\x18\v \x01(\x01R\x0edeliveredBytes\x12F\n" +
 	"\x0fcongested_paths\x18\r \x03(\v2\x1d.shufflefair.v1.CongestedPathR\x0econgestedPaths\x12>\n" +
-	"\fnetwork_time\x18\f \x01(\v2\x1b.shufflefair.v1.NetworkTimeR\vnetworkTime\"m\n" +
+	"\fnetwork_time\x18\f \x01(\v2\x1b.shufflefair.v1.NetworkTimeR\vnetworkTime\x12.\n" +
+	"\x06record\x18\x0e \x01(\v2\x16.shufflefair.v1.RecordR\x06record\"\xd4\x03\n" +
+	"\x06Record\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
+	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x10\n" +
+	"\x03job\x18\x05 \x01(\tR\x03job\x12\x1a\n" +
+	"\binferred\x18\x06 \x01(\bR\binferred\x12+\n" +
+	"\x05state\x18\a \x01(\x0e2\x15.shufflefair.v1.StateR\x05state\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x125\n" +
+	"\bbegan_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x125\n" +
+	"\bended_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12+\n" +
+	"\x05spent\x18\v \x01(\v2\x15.shufflefair.v1.SpentR\x05spent\x12\x1d\n" +
+	"\n" +
+	"worst_host\x18\f \x01(\tR\tworstHost\x12\x1d\n" +
+	"\n" +
+	"worst_side\x18\r \x01(\tR\tworstSide\x12 \n" +
+	"\vprovisional\x18\x0e \x01(\bR\vprovisional\"\xe3\x02\n" +
+	"\x05Spent\x12\x18\n" +
+	"\acoflows\x18\x01 \x01(\rR\acoflows\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x01R\x05bytes\x121\n" +
+	"\x15bytes_are_lower_bound\x18\x03 \x01(\bR\x12bytesAreLowerBound\x12\x18\n" +
+	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12+\n" +
+	"\x11admission_seconds\x18\x05 \x01(\x01R\x10admissionSeconds\x12#\n" +
+	"\ralone_seconds\x18\x06 \x01(\x01R\faloneSeconds\x12%\n" +
+	"\x0ewaited_seconds\x18\a \x01(\x01R\rwaitedSeconds\x121\n" +
+	"\x05ahead\x18\b \x03(\v2\x1b.shufflefair.v1.TenantAheadR\x05ahead\x121\n" +
+	"\x15times_are_lower_bound\x18\t \x01(\bR\x12timesAreLowerBound\"?\n" +
+	"\vTenantAhead\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xef\x01\n" +
+	"\fRecordFilter\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12 \n" +
+	"\vapplication\x18\x04 \x01(\tR\vapplication\x12-\n" +
+	"\x06states\x18\x05 \x03(\x0e2\x15.shufflefair.v1.StateR\x06states\x12\x12\n" +
+	"\x04text\x18\x06 \x01(\tR\x04text\"i\n" +
+	"\x03Gap\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"t\n" +
+	"\x12ListRecordsRequest\x124\n" +
+	"\x06filter\x18\x01 \x01(\v2\x1c.shufflefair.v1.RecordFilterR\x06filter\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\tR\x04page\"\x9f\x01\n" +
+	"\x13ListRecordsResponse\x120\n" +
+	"\arecords\x18\x01 \x03(\v2\x16.shufflefair.v1.RecordR\arecords\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12'\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x13.shufflefair.v1.GapR\x04gaps\x12\x19\n" +
+	"\bmay_lack\x18\x04 \x01(\tR\amayLack\"I\n" +
+	"\x11SumRecordsRequest\x124\n" +
+	"\x06filter\x18\x01 \x01(\v2\x1c.shufflefair.v1.RecordFilterR\x06filter\"\xf4\x02\n" +
+	"\x12SumRecordsResponse\x12+\n" +
+	"\x05total\x18\x01 \x01(\v2\x15.shufflefair.v1.SpentR\x05total\x12\x18\n" +
+	"\averdict\x18\x02 \x01(\tR\averdict\x123\n" +
+	"\bfindings\x18\x03 \x03(\v2\x17.shufflefair.v1.FindingR\bfindings\x125\n" +
+	"\atenants\x18\x04 \x03(\v2\x1b.shufflefair.v1.RecordGroupR\atenants\x125\n" +
+	"\aqueries\x18\x05 \x03(\v2\x1b.shufflefair.v1.RecordGroupR\aqueries\x120\n" +
+	"\acoflows\x18\x06 \x03(\v2\x16.shufflefair.v1.RecordR\acoflows\x12'\n" +
+	"\x04gaps\x18\a \x03(\v2\x13.shufflefair.v1.GapR\x04gaps\x12\x19\n" +
+	"\bmay_lack\x18\b \x01(\tR\amayLack\"h\n" +
+	"\vRecordGroup\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05query\x18\x02 \x01(\tR\x05query\x12+\n" +
+	"\x05spent\x18\x03 \x01(\v2\x15.shufflefair.v1.SpentR\x05spent\"m\n" +
 	"\vNetworkTime\x12#\n" +
 	"\ralone_seconds\x18\x01 \x01(\x01R\faloneSeconds\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x12\n" +
@@ -2376,7 +3278,7 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\n" +
 	"LIMIT_PATH\x10\n" +
 	"\x12\r\n" +
-	"\tLIMIT_CAP\x10\v2\xc8\x04\n" +
+	"\tLIMIT_CAP\x10\v2\xf5\x05\n" +
 	"\x0eInsightService\x12J\n" +
 	"\aExplain\x12\x1e.shufflefair.v1.ExplainRequest\x1a\x1f.shufflefair.v1.ExplainResponse\x12V\n" +
 	"\vGetOverview\x12\".shufflefair.v1.GetOverviewRequest\x1a#.shufflefair.v1.GetOverviewResponse\x12G\n" +
@@ -2385,7 +3287,10 @@ const file_shufflefair_v1_insight_proto_rawDesc = "" +
 	"\bGetUsage\x12\x1f.shufflefair.v1.GetUsageRequest\x1a .shufflefair.v1.GetUsageResponse\x12J\n" +
 	"\aGetHost\x12\x1e.shufflefair.v1.GetHostRequest\x1a\x1f.shufflefair.v1.GetHostResponse\x12S\n" +
 	"\n" +
-	"GetHistory\x12!.shufflefair.v1.GetHistoryRequest\x1a\".shufflefair.v1.GetHistoryResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
+	"GetHistory\x12!.shufflefair.v1.GetHistoryRequest\x1a\".shufflefair.v1.GetHistoryResponse\x12V\n" +
+	"\vListRecords\x12\".shufflefair.v1.ListRecordsRequest\x1a#.shufflefair.v1.ListRecordsResponse\x12S\n" +
+	"\n" +
+	"SumRecords\x12!.shufflefair.v1.SumRecordsRequest\x1a\".shufflefair.v1.SumRecordsResponseB?Z=github.com/shufflefair/shufflefair/proto/shufflefair/v1;apiv1b\x06proto3"
 
 var (
 	file_shufflefair_v1_insight_proto_rawDescOnce sync.Once
@@ -2400,94 +3305,131 @@ func file_shufflefair_v1_insight_proto_rawDescGZIP() []byte {
 }
 
 var file_shufflefair_v1_insight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_shufflefair_v1_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_shufflefair_v1_insight_proto_goTypes = []any{
-	(Limit)(0),                   // 0: shufflefair.v1.Limit
-	(*ExplainRequest)(nil),       // 1: shufflefair.v1.ExplainRequest
-	(*ExplainResponse)(nil),      // 2: shufflefair.v1.ExplainResponse
-	(*NetworkTime)(nil),          // 3: shufflefair.v1.NetworkTime
-	(*CongestedPath)(nil),        // 4: shufflefair.v1.CongestedPath
-	(*Finding)(nil),              // 5: shufflefair.v1.Finding
-	(*Placement)(nil),            // 6: shufflefair.v1.Placement
-	(*CoflowPort)(nil),           // 7: shufflefair.v1.CoflowPort
-	(*ActiveCoflow)(nil),         // 8: shufflefair.v1.ActiveCoflow
-	(*GetOverviewRequest)(nil),   // 9: shufflefair.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),  // 10: shufflefair.v1.GetOverviewResponse
-	(*HostLoad)(nil),             // 11: shufflefair.v1.HostLoad
-	(*QueueLoad)(nil),            // 12: shufflefair.v1.QueueLoad
-	(*TenantShare)(nil),          // 13: shufflefair.v1.TenantShare
-	(*Completion)(nil),           // 14: shufflefair.v1.Completion
-	(*SearchRequest)(nil),        // 15: shufflefair.v1.SearchRequest
-	(*SearchResponse)(nil),       // 16: shufflefair.v1.SearchResponse
-	(*ListInferredRequest)(nil),  // 17: shufflefair.v1.ListInferredRequest
-	(*ListInferredResponse)(nil), // 18: shufflefair.v1.ListInferredResponse
-	(*GetUsageRequest)(nil),      // 19: shufflefair.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 20: shufflefair.v1.GetUsageResponse
-	(*UsageRow)(nil),             // 21: shufflefair.v1.UsageRow
-	(*GetHostRequest)(nil),       // 22: shufflefair.v1.GetHostRequest
-	(*GetHostResponse)(nil),      // 23: shufflefair.v1.GetHostResponse
-	(*HostSample)(nil),           // 24: shufflefair.v1.HostSample
-	(*GetHistoryRequest)(nil),    // 25: shufflefair.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),   // 26: shufflefair.v1.GetHistoryResponse
-	(*Sample)(nil),               // 27: shufflefair.v1.Sample
-	(*Coflow)(nil),               // 28: shufflefair.v1.Coflow
-	(*Member)(nil),               // 29: shufflefair.v1.Member
-	(*Settings)(nil),             // 30: shufflefair.v1.Settings
-	(*Counts)(nil),               // 31: shufflefair.v1.Counts
-	(*Rack)(nil),                 // 32: shufflefair.v1.Rack
-	(State)(0),                   // 33: shufflefair.v1.State
-	(*Host)(nil),                 // 34: shufflefair.v1.Host
+	(Limit)(0),                    // 0: shufflefair.v1.Limit
+	(*ExplainRequest)(nil),        // 1: shufflefair.v1.ExplainRequest
+	(*ExplainResponse)(nil),       // 2: shufflefair.v1.ExplainResponse
+	(*Record)(nil),                // 3: shufflefair.v1.Record
+	(*Spent)(nil),                 // 4: shufflefair.v1.Spent
+	(*TenantAhead)(nil),           // 5: shufflefair.v1.TenantAhead
+	(*RecordFilter)(nil),          // 6: shufflefair.v1.RecordFilter
+	(*Gap)(nil),                   // 7: shufflefair.v1.Gap
+	(*ListRecordsRequest)(nil),    // 8: shufflefair.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),   // 9: shufflefair.v1.ListRecordsResponse
+	(*SumRecordsRequest)(nil),     // 10: shufflefair.v1.SumRecordsRequest
+	(*SumRecordsResponse)(nil),    // 11: shufflefair.v1.SumRecordsResponse
+	(*RecordGroup)(nil),           // 12: shufflefair.v1.RecordGroup
+	(*NetworkTime)(nil),           // 13: shufflefair.v1.NetworkTime
+	(*CongestedPath)(nil),         // 14: shufflefair.v1.CongestedPath
+	(*Finding)(nil),               // 15: shufflefair.v1.Finding
+	(*Placement)(nil),             // 16: shufflefair.v1.Placement
+	(*CoflowPort)(nil),            // 17: shufflefair.v1.CoflowPort
+	(*ActiveCoflow)(nil),          // 18: shufflefair.v1.ActiveCoflow
+	(*GetOverviewRequest)(nil),    // 19: shufflefair.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 20: shufflefair.v1.GetOverviewResponse
+	(*HostLoad)(nil),              // 21: shufflefair.v1.HostLoad
+	(*QueueLoad)(nil),             // 22: shufflefair.v1.QueueLoad
+	(*TenantShare)(nil),           // 23: shufflefair.v1.TenantShare
+	(*Completion)(nil),            // 24: shufflefair.v1.Completion
+	(*SearchRequest)(nil),         // 25: shufflefair.v1.SearchRequest
+	(*SearchResponse)(nil),        // 26: shufflefair.v1.SearchResponse
+	(*ListInferredRequest)(nil),   // 27: shufflefair.v1.ListInferredRequest
+	(*ListInferredResponse)(nil),  // 28: shufflefair.v1.ListInferredResponse
+	(*GetUsageRequest)(nil),       // 29: shufflefair.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),      // 30: shufflefair.v1.GetUsageResponse
+	(*UsageRow)(nil),              // 31: shufflefair.v1.UsageRow
+	(*GetHostRequest)(nil),        // 32: shufflefair.v1.GetHostRequest
+	(*GetHostResponse)(nil),       // 33: shufflefair.v1.GetHostResponse
+	(*HostSample)(nil),            // 34: shufflefair.v1.HostSample
+	(*GetHistoryRequest)(nil),     // 35: shufflefair.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 36: shufflefair.v1.GetHistoryResponse
+	(*Sample)(nil),                // 37: shufflefair.v1.Sample
+	(*Coflow)(nil),                // 38: shufflefair.v1.Coflow
+	(State)(0),                    // 39: shufflefair.v1.State
+	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
+	(*Member)(nil),                // 41: shufflefair.v1.Member
+	(*Settings)(nil),              // 42: shufflefair.v1.Settings
+	(*Counts)(nil),                // 43: shufflefair.v1.Counts
+	(*Rack)(nil),                  // 44: shufflefair.v1.Rack
+	(*Host)(nil),                  // 45: shufflefair.v1.Host
 }
 var file_shufflefair_v1_insight_proto_depIdxs = []int32{
-	28, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
+	38, // 0: shufflefair.v1.ExplainResponse.coflow:type_name -> shufflefair.v1.Coflow
 	0,  // 1: shufflefair.v1.ExplainResponse.limit:type_name -> shufflefair.v1.Limit
-	5,  // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
-	6,  // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
-	7,  // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
-	8,  // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
-	7,  // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
-	4,  // 7: shufflefair.v1.ExplainResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
-	3,  // 8: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
-	29, // 9: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
-	30, // 10: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
-	31, // 11: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
-	11, // 12: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
-	12, // 13: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
-	8,  // 14: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
-	13, // 15: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
-	14, // 16: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
-	32, // 17: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
-	4,  // 18: shufflefair.v1.GetOverviewResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
-	33, // 19: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
-	28, // 20: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
-	28, // 21: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
-	33, // 22: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
-	28, // 23: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
-	21, // 24: shufflefair.v1.GetUsageResponse.rows:type_name -> shufflefair.v1.UsageRow
-	34, // 25: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
-	11, // 26: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
-	8,  // 27: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
-	24, // 28: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
-	27, // 29: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
-	1,  // 30: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
-	9,  // 31: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
-	15, // 32: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
-	17, // 33: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
-	19, // 34: shufflefair.v1.InsightService.GetUsage:input_type -> shufflefair.v1.GetUsageRequest
-	22, // 35: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
-	25, // 36: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
-	2,  // 37: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
-	10, // 38: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
-	16, // 39: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
-	18, // 40: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
-	20, // 41: shufflefair.v1.InsightService.GetUsage:output_type -> shufflefair.v1.GetUsageResponse
-	23, // 42: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
-	26, // 43: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	15, // 2: shufflefair.v1.ExplainResponse.findings:type_name -> shufflefair.v1.Finding
+	16, // 3: shufflefair.v1.ExplainResponse.placement:type_name -> shufflefair.v1.Placement
+	17, // 4: shufflefair.v1.ExplainResponse.bottleneck:type_name -> shufflefair.v1.CoflowPort
+	18, // 5: shufflefair.v1.ExplainResponse.ahead:type_name -> shufflefair.v1.ActiveCoflow
+	17, // 6: shufflefair.v1.ExplainResponse.ports:type_name -> shufflefair.v1.CoflowPort
+	14, // 7: shufflefair.v1.ExplainResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
+	13, // 8: shufflefair.v1.ExplainResponse.network_time:type_name -> shufflefair.v1.NetworkTime
+	3,  // 9: shufflefair.v1.ExplainResponse.record:type_name -> shufflefair.v1.Record
+	39, // 10: shufflefair.v1.Record.state:type_name -> shufflefair.v1.State
+	40, // 11: shufflefair.v1.Record.began_at:type_name -> google.protobuf.Timestamp
+	40, // 12: shufflefair.v1.Record.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 13: shufflefair.v1.Record.spent:type_name -> shufflefair.v1.Spent
+	5,  // 14: shufflefair.v1.Spent.ahead:type_name -> shufflefair.v1.TenantAhead
+	40, // 15: shufflefair.v1.RecordFilter.since:type_name -> google.protobuf.Timestamp
+	40, // 16: shufflefair.v1.RecordFilter.until:type_name -> google.protobuf.Timestamp
+	39, // 17: shufflefair.v1.RecordFilter.states:type_name -> shufflefair.v1.State
+	40, // 18: shufflefair.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	40, // 19: shufflefair.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	6,  // 20: shufflefair.v1.ListRecordsRequest.filter:type_name -> shufflefair.v1.RecordFilter
+	3,  // 21: shufflefair.v1.ListRecordsResponse.records:type_name -> shufflefair.v1.Record
+	7,  // 22: shufflefair.v1.ListRecordsResponse.gaps:type_name -> shufflefair.v1.Gap
+	6,  // 23: shufflefair.v1.SumRecordsRequest.filter:type_name -> shufflefair.v1.RecordFilter
+	4,  // 24: shufflefair.v1.SumRecordsResponse.total:type_name -> shufflefair.v1.Spent
+	15, // 25: shufflefair.v1.SumRecordsResponse.findings:type_name -> shufflefair.v1.Finding
+	12, // 26: shufflefair.v1.SumRecordsResponse.tenants:type_name -> shufflefair.v1.RecordGroup
+	12, // 27: shufflefair.v1.SumRecordsResponse.queries:type_name -> shufflefair.v1.RecordGroup
+	3,  // 28: shufflefair.v1.SumRecordsResponse.coflows:type_name -> shufflefair.v1.Record
+	7,  // 29: shufflefair.v1.SumRecordsResponse.gaps:type_name -> shufflefair.v1.Gap
+	4,  // 30: shufflefair.v1.RecordGroup.spent:type_name -> shufflefair.v1.Spent
+	41, // 31: shufflefair.v1.GetOverviewResponse.members:type_name -> shufflefair.v1.Member
+	42, // 32: shufflefair.v1.GetOverviewResponse.settings:type_name -> shufflefair.v1.Settings
+	43, // 33: shufflefair.v1.GetOverviewResponse.coflows:type_name -> shufflefair.v1.Counts
+	21, // 34: shufflefair.v1.GetOverviewResponse.hosts:type_name -> shufflefair.v1.HostLoad
+	22, // 35: shufflefair.v1.GetOverviewResponse.queues:type_name -> shufflefair.v1.QueueLoad
+	18, // 36: shufflefair.v1.GetOverviewResponse.largest:type_name -> shufflefair.v1.ActiveCoflow
+	23, // 37: shufflefair.v1.GetOverviewResponse.shares:type_name -> shufflefair.v1.TenantShare
+	24, // 38: shufflefair.v1.GetOverviewResponse.completions:type_name -> shufflefair.v1.Completion
+	44, // 39: shufflefair.v1.GetOverviewResponse.racks:type_name -> shufflefair.v1.Rack
+	14, // 40: shufflefair.v1.GetOverviewResponse.congested_paths:type_name -> shufflefair.v1.CongestedPath
+	39, // 41: shufflefair.v1.SearchRequest.state:type_name -> shufflefair.v1.State
+	38, // 42: shufflefair.v1.SearchResponse.coflows:type_name -> shufflefair.v1.Coflow
+	38, // 43: shufflefair.v1.SearchResponse.inferred:type_name -> shufflefair.v1.Coflow
+	39, // 44: shufflefair.v1.ListInferredRequest.states:type_name -> shufflefair.v1.State
+	38, // 45: shufflefair.v1.ListInferredResponse.coflows:type_name -> shufflefair.v1.Coflow
+	31, // 46: shufflefair.v1.GetUsageResponse.rows:type_name -> shufflefair.v1.UsageRow
+	45, // 47: shufflefair.v1.GetHostResponse.host:type_name -> shufflefair.v1.Host
+	21, // 48: shufflefair.v1.GetHostResponse.load:type_name -> shufflefair.v1.HostLoad
+	18, // 49: shufflefair.v1.GetHostResponse.coflows:type_name -> shufflefair.v1.ActiveCoflow
+	34, // 50: shufflefair.v1.GetHostResponse.history:type_name -> shufflefair.v1.HostSample
+	37, // 51: shufflefair.v1.GetHistoryResponse.samples:type_name -> shufflefair.v1.Sample
+	1,  // 52: shufflefair.v1.InsightService.Explain:input_type -> shufflefair.v1.ExplainRequest
+	19, // 53: shufflefair.v1.InsightService.GetOverview:input_type -> shufflefair.v1.GetOverviewRequest
+	25, // 54: shufflefair.v1.InsightService.Search:input_type -> shufflefair.v1.SearchRequest
+	27, // 55: shufflefair.v1.InsightService.ListInferred:input_type -> shufflefair.v1.ListInferredRequest
+	29, // 56: shufflefair.v1.InsightService.GetUsage:input_type -> shufflefair.v1.GetUsageRequest
+	32, // 57: shufflefair.v1.InsightService.GetHost:input_type -> shufflefair.v1.GetHostRequest
+	35, // 58: shufflefair.v1.InsightService.GetHistory:input_type -> shufflefair.v1.GetHistoryRequest
+	8,  // 59: shufflefair.v1.InsightService.ListRecords:input_type -> shufflefair.v1.ListRecordsRequest
+	10, // 60: shufflefair.v1.InsightService.SumRecords:input_type -> shufflefair.v1.SumRecordsRequest
+	2,  // 61: shufflefair.v1.InsightService.Explain:output_type -> shufflefair.v1.ExplainResponse
+	20, // 62: shufflefair.v1.InsightService.GetOverview:output_type -> shufflefair.v1.GetOverviewResponse
+	26, // 63: shufflefair.v1.InsightService.Search:output_type -> shufflefair.v1.SearchResponse
+	28, // 64: shufflefair.v1.InsightService.ListInferred:output_type -> shufflefair.v1.ListInferredResponse
+	30, // 65: shufflefair.v1.InsightService.GetUsage:output_type -> shufflefair.v1.GetUsageResponse
+	33, // 66: shufflefair.v1.InsightService.GetHost:output_type -> shufflefair.v1.GetHostResponse
+	36, // 67: shufflefair.v1.InsightService.GetHistory:output_type -> shufflefair.v1.GetHistoryResponse
+	9,  // 68: shufflefair.v1.InsightService.ListRecords:output_type -> shufflefair.v1.ListRecordsResponse
+	11, // 69: shufflefair.v1.InsightService.SumRecords:output_type -> shufflefair.v1.SumRecordsResponse
+	61, // [61:70] is the sub-list for method output_type
+	52, // [52:61] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_insight_proto_init() }
@@ -2503,7 +3445,7 @@ func file_shufflefair_v1_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_v1_insight_proto_rawDesc), len(file_shufflefair_v1_insight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,15 +1,18 @@
-import { $, bar, bytes, delivered, duration, hostLink, html, lifetime, link, rounded, speed, stretch, table, tile, whole, word } from './draw.js';
+import { $, bar, bytes, card, delivered, duration, findingList, hostLink, html, lifetime, link, rounded, speed, stateWord, stretch, table, tile, when, whole, word } from './draw.js';
+import { aheadCard } from './waits.js';
 
-const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
-
-export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement, mbps, deliveredBytes, ahead = [], ports = [] }) {
+export function drawCoflow({ coflow: c, limit, verdict, findings = [], placement, mbps, deliveredBytes, ahead = [], ports = [], record }) {
   const seal = c.tunnels ? `sealed, with ${Number(c.flows) ? `${whole(c.flows)} flows and ` : ''}its connections` : `flows in its seal: ${whole(c.flows)}`;
   const figures = [
-    tile('State', word(c.state), `${duration(lifetime(c))} ${c.endedAt ? 'from start to end' : 'so far'}`),
-    tile('Delivered', delivered(c, deliveredBytes), c.serviceInDoubt ?? (c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : 'not sealed')),
+    tile('State', stateWord(c), `${duration(lifetime(c))} ${c.endedAt ? `from ${when(c.registeredAt)}` : 'so far'}`),
+    tile('Delivered', delivered(c, deliveredBytes), c.serviceInDoubt ?? (c.inferred ? 'inferred from unclaimed connections' : c.sealed ? seal : c.endedAt ? '' : 'not sealed')),
   ];
   const cards = [];
-  if (findings.length) cards.push(card(placement ? 'Why' : 'Where its time went', html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]))));
+  if (findings.length) cards.push(card(placement ? 'Why' : 'Where its time went', findingList(findings)));
+  if (record) {
+    figures.push(tile('Waited for the network', duration(record.spent.waitedSeconds), record.worstHost ? ['longest at ', hostLink(record.worstHost, `${record.worstHost} ${record.worstSide}`)] : ''));
+    cards.push(aheadCard(record.spent));
+  }
   if (placement) {
     figures.push(
       tile('Limit', word(limit), `now at ${speed(mbps)}`),

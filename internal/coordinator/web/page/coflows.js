@@ -1,6 +1,6 @@
 // The list of all coflows. Its filters live in the address, so a search can be shared and the back button undoes it.
 
-import { $, delivered, duration, hostLink, html, lifetime, link, note, table, word } from './draw.js';
+import { $, delivered, duration, hostLink, html, lifetime, link, note, stateOf, table } from './draw.js';
 
 const filters = $('filters');
 const addressOf = values => `#${new URLSearchParams(Object.entries(values).filter(([name, value]) => value || name === 'coflows'))}`;
@@ -27,8 +27,8 @@ export function drawCoflows({ coflows: registered = [], inferred = [], hosts = [
   $('matches').hidden = !hosts.length;
   $('matches').replaceChildren('Hosts: ', ...hosts.flatMap(name => [hostLink(name), ' ']));
   $('found').replaceChildren(coflows.length ? table(['Coflow', 'ID', 'Tenant', 'State', 'Delivered', 'Time'],
-    coflows.map(c => [link(c), c.id, c.tenant, html('span', { class: word(c.state), title: c.reason ?? '' }, word(c.state)), delivered(c), duration(lifetime(c))]))
-    : note('No coflow matches. Those that have ended are kept for a few minutes.'));
+    coflows.map(c => [link(c), c.id, c.tenant, stateOf(c), delivered(c), duration(lifetime(c))]))
+    : note('No coflow matches. Those that ended over a few minutes ago are under Queries.'));
   $('pages').replaceChildren(
     address.has('before') ? html('a', { href: addressOf(chosen()) }, 'Newest') : '',
     next ? html('a', { href: addressOf({ ...chosen(), before: next }) }, 'Older') : '');

@@ -15,7 +15,11 @@ export const html = (tag, attributes = {}, ...children) => fill(document.createE
 export const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
 export const note = text => html('p', { class: 'faint' }, text);
-export const link = c => html('a', { href: `#coflow=${c.id}` }, c.name || `coflow ${c.id}`, c.inferred ? ' (inferred)' : '');
+// A name that does not fit loses its beginning, since its end has the query and the stage.
+export const name = text => html('span', { class: 'name', title: text }, html('bdi', {}, text));
+export const link = c => html('a', { href: `#coflow=${c.id}` }, name((c.name || `coflow ${c.id}`) + (c.inferred ? ' (inferred)' : '')));
+export const card = (title, ...content) => html('section', { class: 'card' }, html('h2', {}, title), content);
+export const findingList = findings => html('dl', {}, findings.flatMap(f => [html('dt', {}, f.topic), html('dd', {}, f.text)]));
 export const hostLink = (name, text = name) => html('a', { href: `#host=${encodeURIComponent(name)}` }, text);
 export const tile = (label, value, ...detail) => html('div', { class: 'tile' }, html('span', {}, label), html('b', {}, value), html('span', {}, ...detail));
 
@@ -28,6 +32,10 @@ export const activeTable = coflows => table(['Coflow', 'Tenant', 'Queue', 'Ports
   coflows.map(c => [link(c), c.tenant, whole(c.queue), whole(c.ports), bytes(c.deliveredBytes), duration(c.ageSeconds)]));
 
 export const word = constant => constant.replace(/^[A-Z]+_/, '').toLowerCase();
+// No job could have verified an inferred coflow, so that has merely ended.
+export const stateWord = c => c.inferred && c.endedAt ? 'ended' : word(c.state);
+export const stateOf = c => html('span', { class: stateWord(c), title: c.inferred ? '' : c.reason ?? '' }, stateWord(c));
+export const when = time => new Date(time).toLocaleString('en', { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' });
 export const delivered = (c, count = c.serviceBytes) => c.serviceInDoubt ? html('span', { title: c.serviceInDoubt }, 'withheld')
   : (c.serviceIsLowerBound && c.endedAt ? '≥ ' : '') + bytes(count);
 export const lifetime = c => Math.max((c.endedAt ? new Date(c.endedAt) : new Date()) - new Date(c.registeredAt), 0) / 1000;

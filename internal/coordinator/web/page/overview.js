@@ -23,13 +23,13 @@ export function drawOverview(o) {
   if (!o.leader) return $('figures').replaceChildren(...members.map(m => tile(m.name, m.role, m.problem ?? 'waits for a majority')));
 
   $('figures').replaceChildren(
-    tile(`Leader, in term ${o.term}`, o.leader,
-      members.map(m => html('span', { class: m.problem ? 'bad' : 'good', title: m.problem ?? m.role }, `${m.problem ? '✕' : '●'} ${m.name}`))),
+    tile('Waiting for the network', took ? `${Math.round(100 * waited / took)}%` : '–', took ? `of the ${duration(took)} that coflows lately took` : 'no coflow has ended lately'),
     tile('Hosts live', whole(live.length), `${whole(hosts.length - live.length)} silent, ${whole(floor.length)} at the floor`),
     tile('Throughput', speed(moved), `${Math.round(100 * moved / (capacity || 1))}% of ${speed(capacity)}`),
     tile('Active coflows', whole(Number(o.coflows?.active ?? 0) + inferredCoflows),
       `${inferredCoflows ? `${whole(inferredCoflows)} inferred, ` : ''}${whole(o.coflows?.queued)} waiting for admission`),
-    tile('Waiting for the network', took ? `${Math.round(100 * waited / took)}%` : '–', took ? `of the ${duration(took)} that coflows lately took` : 'no coflow has ended lately'),
+    tile('Leader', o.leader,
+      members.map(m => html('span', { class: m.problem ? 'bad' : 'good', title: m.problem ?? m.role }, `${m.problem ? '✕' : '●'} ${m.name}`))),
     observing ? tile('Only observing', `${whole(observing)} of ${whole(hosts.length)} hosts`, 'Suspended there: port capacity, floor, progress, tenant share') :
     tile('Policy', o.settings.policy, `${rounded(100 * o.settings.slice)}% of each port reserved`));
 
@@ -83,12 +83,13 @@ function rackTable(racks) {
     speed(r.upMbps), speed(r.downMbps), r.uplinkMbps ? speed(r.uplinkMbps) : 'unknown']));
 }
 
-// Each row has its own scale, and the tenant that is nearest to its guarantee comes first.
+// All bars have one scale, and the tenant that is nearest to its guarantee comes first.
 function shareTable(shares) {
   const rows = shares.map(({ receivedBytes: got = 0, guaranteedBytes: due = 0, ...s }) => ({ ...s, got, due, ratio: due ? got / due : Infinity }));
   rows.sort((a, b) => Math.min(a.ratio, 2) - Math.min(b.ratio, 2) || a.tenant.localeCompare(b.tenant));
+  const scale = Math.max(1, ...rows.flatMap(row => [row.got, row.due]));
   return table(['Tenant', 'Weight', '', 'Received', 'Guaranteed', 'Ratio', 'Waited'], rows.map(({ tenant, weight, got, due, ratio, coflowSeconds, waitedSeconds = 0, atCapSeconds }) => {
-    const scale = Math.max(got, due, 1), short = ratio < 1;
+    const short = ratio < 1;
     return [atCapSeconds ? html('span', { title: 'Its cap has lately held it back' }, `${tenant} (capped)`) : tenant, rounded(weight), bar(stretch(short ? 'floor' : 'small', got / scale), due ? html('div', { class: 'tick', style: { left: percent(due / scale) } }) : ''),
       bytes(got), bytes(due), due ? html('b', { class: short ? 'warn' : 'good' }, `${rounded(ratio)}×`) : '–',
       coflowSeconds ? html('span', { title: `Its coflows took ${duration(coflowSeconds)}, and waited for the network for ${duration(waitedSeconds)}` }, `${Math.round(100 * waitedSeconds / coflowSeconds)}%`) : '–'];

@@ -1,0 +1,173 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
+	"github.com/shufflefair/shufflefair/internal/coordinator/inferred"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
+)
+
+// The leader makes the records of ended coflows once a second, on the survey's goroutine. See package history.
+//
+// Invariant: under the chronicle's lock, each coflow whose end the planner has taken is in exactly one of networkTimes, the scribe's
+// open sums, and the store. That lock comes before the registry's and the inferrer's, and nothing that schedules takes it.
+
+const (
+	// recoverWithin is how far back a new leader makes records again. It covers the wait for last rows, and a pull.
+	recoverWithin = 8 * time.Second
+	// keptTinyTimes is for at least how many coflows without a record an explanation can say where their time went.
+	keptTinyTimes = 1 << 17
+)
+
+type chronicle struct {
+	mu     sync.Mutex
+	scribe *history.Scribe
+	tiny   [2]map[coflow.ID]plan.NetworkTime // of the coflows that have lately been summed, and of those before them
+}
+
+// beginChronicle comes before any call. A new cluster has no past that its history could lack.
+func (t *term) beginChronicle(isNewCluster bool) {
+	since := wallTime()
+	if isNewCluster {
+		since = 0
+	}
+	t.chronicle.scribe = history.NewScribe(t.number, since)
+	t.records.Offer(t.chronicle.scribe.Write(wallTime(), nil, true))
+}
+
+// recoverEnded has records made of the last coflows of the leader before, which may have died before it made or passed on its own.
+func (t *term) recoverEnded() {
+	search := t.state.search(registry.Query{By: registry.Caller{Admin: true}, States: []coflow.State{coflow.Complete}})
+	t.monitoring.spent.recover(search.LastToEnd(recoverWithin))
+}
+
+// recordEnded returns each coflow that has ended in this term once.
+func (t *term) recordEnded(final bool) (ended []survey.Ended) {
+	c := &t.chronicle
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var records []*history.Record
+	t.eachEnded(t.monitoring.spent.takeSettled(), func(cf registry.Coflow, e endedTime) {
+		r := t.recordOf(cf, e)
+		if r.BytesAreLowerBound && history.Matters(r) && !final && !t.state.isSettled(cf.ID) && t.monitoring.spent.putOff(e) {
+			return
+		}
+		records = append(records, r)
+		if !e.recovered {
+			ended = append(ended, survey.Ended{Coflow: cf, Spent: e.spent})
+		}
+	})
+	for _, cf := range t.inferrer.review() {
+		t.recorder.recordInferred(cf)
+		r, spent := t.recordOfInferred(cf)
+		records, ended = append(records, r), append(ended, survey.Ended{Coflow: asRegistered(cf), Spent: spent})
+	}
+	if parcel := c.scribe.Write(wallTime(), records, final); parcel != nil {
+		t.records.Offer(parcel)
+	}
+	for _, r := range records {
+		if r.Stamp == 0 && !r.Inferred && !r.Recovered {
+			if c.tiny[0] == nil || len(c.tiny[0]) == keptTinyTimes {
+				c.tiny = [2]map[coflow.ID]plan.NetworkTime{{}, c.tiny[0]}
+			}
+			c.tiny[0][coflow.ID(r.Id)] = plan.NetworkTime{Busy: time.Duration(r.Alone + r.Waited), Alone: time.Duration(r.Alone)}
+		}
+	}
+	return ended
+}
+
+// eachEnded looks coflows up. It leaves out those that are no longer kept.
+func (t *term) eachEnded(all []endedTime, visit func(registry.Coflow, endedTime)) {
+	for some := range slices.Chunk(all, viewsPerLock) {
+		var found [viewsPerLock]registry.Coflow
+		t.state.read(func(r *registry.Registry) {
+			for i, e := range some {
+				found[i], _ = r.Get(registry.Caller{Admin: true}, e.id)
+			}
+		})
+		for i, e := range some {
+			if found[i].ID == e.id && found[i].State.Ended() {
+				visit(found[i], e)
+			}
+		}
+	}
+}
+
+func ownerOf(setup *registry.Setup, id coflow.Tenant) history.Owner {
+	tenant, _ := setup.Tenant(id)
+	return history.Owner{Name: tenant.Name, Number: id, Branch: setup.Forks.OfTenant(id)}
+}
+
+func (t *term) recordOf(cf registry.Coflow, e endedTime) *history.Record {
+	setup := t.Setup()
+	owner, name := ownerOf(setup, cf.Tenant), validText(cf.Name)
+	took := max(cf.EndedAt-cf.RegisteredAt, 0)
+	queued := took
+	if cf.AdmittedAt != 0 && cf.AdmittedAt != coflow.Never {
+		queued = min(max(cf.AdmittedAt-cf.RegisteredAt, 0), took)
+	}
+	alone := min(e.spent.Alone, took-queued)
+	waited := min(e.spent.Waited(), took-queued-alone)
+	r := &history.Record{
+		Id: uint64(cf.ID), Tenant: owner.Name, TenantNumber: uint32(owner.Number), TenantBranch: uint64(owner.Branch),
+		Name: name, Application: registry.ApplicationOf(name), Job: validText(cf.Job), State: uint32(cf.State), Reason: validText(cf.Reason),
+		BeganAt: int64(cf.RegisteredAt), EndedAt: int64(cf.EndedAt), Bytes: int64(cf.Service), BytesAreLowerBound: cf.LowerBound,
+		Queued: int64(queued), Alone: int64(alone), Waited: int64(waited), Recovered: e.recovered,
+	}
+	if waited == 0 {
+		return r
+	}
+	worst := history.PortWait{Host: e.spent.Host}
+	if len(e.waits) > 0 {
+		var ahead map[coflow.Tenant]time.Duration
+		ahead, worst = history.Blame(e.waits, alone, waited)
+		byName := make(map[string]time.Duration, len(ahead))
+		for id, part := range ahead {
+			byName[ownerOf(setup, id).Name] += part
+		}
+		r.Ahead = history.Ahead(byName)
+	}
+	host, _ := setup.Host(worst.Host)
+	r.WorstHost, r.WorstIsEgress = host.Name, worst.Egress
+	return r
+}
+
+func (t *term) recordOfInferred(cf inferred.Coflow) (*history.Record, plan.NetworkTime) {
+	e := endedTime{spent: cf.NetworkTime()}
+	for _, p := range cf.Parts {
+		e.addWaits(p.Host, &p.Ports, p.Capacity, p.Waits)
+	}
+	r := t.recordOf(asRegistered(cf), e)
+	r.Inferred, r.Application, r.Reason = true, validText(cf.Application), ""
+	return r, e.spent
+}
+
+// unwritten returns what the store lacks of this term's records. With an ID, that is only one coflow's.
+func (t *term) unwritten(by registry.Caller, id coflow.ID) history.Unwritten {
+	t.chronicle.mu.Lock()
+	own, pending := t.chronicle.scribe.Unwritten(), t.monitoring.spent.pending(id)
+	t.chronicle.mu.Unlock()
+	t.eachEnded(pending, func(cf registry.Coflow, e endedTime) {
+		if !by.Owns(cf.Tenant) {
+			return
+		}
+		if r := t.recordOf(cf, e); !r.Recovered || history.Matters(r) {
+			own.Records = append(own.Records, r)
+		}
+	})
+	return own
+}
+
+// tinyTime returns the zero value unless this term has summed the coflow.
+func (c *chronicle) tinyTime(id coflow.ID) plan.NetworkTime {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.tiny[0][id], c.tiny[1][id])
+}
