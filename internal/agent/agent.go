@@ -219,7 +219,7 @@ func (a *Agent) Close() error {
 		if a.inPlace != nil {
 			a.inPlace.UpdateCounts()
 		}
-		a.trace.Flush()
+		a.trace.Flush(coflow.Never)
 		a.mu.Unlock()
 		a.acks.close()
 	}

@@ -121,7 +121,7 @@ func (lp *loop) stepNowAndUnlock() {
 		lp.runDeferred()
 		next = lp.core.Step(lp.now)
 	}
-	lp.trace.Flush()
+	lp.trace.Flush(lp.now)
 	next = min(next, lp.afterStep(lp.now))
 	ended := clock.Now()
 	lp.core.Stepped(ended)

@@ -93,6 +93,7 @@ func (s *Service) Fault() string {
 
 // followInterfaces logs each new kind of failure once.
 func (s *Service) followInterfaces() {
+	s.mendClock()
 	moves, err := s.kernel.FollowInterfaces()
 	var faults []string
 	if err != nil {
@@ -255,5 +256,13 @@ func (s *Service) warn(what string, connection clamp.Tuple, why error) {
 	if now := s.locked.Now(); now >= s.warnAt {
 		s.warnAt = now + time.Second
 		s.log.Warn(what, "connection", connection, "reason", why)
+	}
+}
+
+// mendClock warns once of each spell in which the kernel has no clock.
+func (s *Service) mendClock() {
+	err := s.kernel.MendClock()
+	if lacked := s.lacksClock.Swap(err != nil); err != nil && !lacked {
+		s.log.Warn("the kernel has no clock, so the agent must wake for every grant, and its ports stand still while it is late", "error", err)
 	}
 }

@@ -121,6 +121,7 @@ type Service struct {
 	stats           Stats
 	diagnosis       Diagnosis
 	meter           trafficMeter
+	lacksClock      atomic.Bool
 	kubernetesFault string
 	podFault        string // This is why some pod lacks the programs.
 

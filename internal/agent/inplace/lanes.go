@@ -60,6 +60,7 @@ func (t *tenure) Look() lane.State {
 	s.Spent, s.Returned = c.Account(t.side)
 	c.service.stats.KernelGranted += s.Spent
 	if !l.gone {
+		s.Unclocked = c.Pod != nil
 		s.Ready = s.Moved + coflow.Bytes(l.Ready.Since(seq))
 		for stage, limit := range l.Limits {
 			s.Limits[stage] = s.Moved + coflow.Bytes(limit.Since(seq))
@@ -100,6 +101,10 @@ func (t *tenure) Return(to coflow.Bytes) coflow.Bytes {
 	}
 	t.claim.conn.inject(narrowSendWindow)
 	return t.claim.conn.Return(t.seq(to))
+}
+
+func (t *tenure) DateGrants(dates []lane.Dated, n coflow.Bytes) []lane.Dated {
+	return t.claim.conn.DateGrants(dates, t.side, n)
 }
 
 func (t *tenure) Signal() string { return t.claim.conn.Signal() }

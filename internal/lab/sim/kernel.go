@@ -36,11 +36,15 @@ type kernel struct {
 	use            lane.FloorUse
 	busy, wereBusy int // of those at the floor, in this sweep and the last
 	minimumPaidAt  [2]coflow.Time
+
+	passed [2]tally // by side
+	clock
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
 type budget struct {
 	lane.Budget
+	lentAt        coflow.Time
 	spent, passed coflow.Bytes
 	takenUpTo     [2]coflow.Time
 }
@@ -55,11 +59,45 @@ func (k *kernel) Taken(side coflow.Side) (by [2]time.Duration) {
 // Withdraw has nothing to do, since a step takes no time here.
 func (*kernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return 0 }
 
-func (k *kernel) Lend(_, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
+func (k *kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
 	for stage := range budgets {
-		k.budgets[stage] = budget{Budget: budgets[stage], takenUpTo: budgets[stage].FreeAt}
+		k.budgets[stage] = budget{Budget: budgets[stage], lentAt: now, takenUpTo: budgets[stage].FreeAt}
 	}
 	k.lendsUntil = until
+}
+
+func (k *kernel) Passed(side coflow.Side) lane.Tally { return &k.passed[side] }
+func (k *kernel) FloorBegins() coflow.Time           { return k.expires }
+func (k *kernel) HasClock() bool                     { return true }
+
+// A tally implements lane.Tally.
+type tally struct {
+	newest int64
+	ticks  [lane.Ticks]struct {
+		number int64
+		bytes  coflow.Bytes
+	}
+}
+
+func (t *tally) add(now coflow.Time, n coflow.Bytes) {
+	t.newest = int64(now / lane.Tick)
+	tick := &t.ticks[t.newest%lane.Ticks]
+	if tick.number != t.newest {
+		tick.number, tick.bytes = t.newest, 0
+	}
+	tick.bytes += n
+}
+
+func (t *tally) Newest() int64 { return t.newest }
+
+func (t *tally) Take(number int64, n coflow.Bytes) coflow.Bytes {
+	tick := &t.ticks[number%lane.Ticks]
+	if tick.number != number {
+		return 0
+	}
+	n = min(n, tick.bytes)
+	tick.bytes -= n
+	return n
 }
 
 func outranks(a, b lane.Rank) bool {
@@ -95,7 +133,7 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 	room := b.Window[urgency] - (b.spent - b.passed)
 	n = min(n, room+frame)
 	if stage != lane.Ask {
-		n = min(n, b.tokens(s.terms.Urgent, frame, now))
+		n = min(n, b.tokens(s.terms.Urgent, frame, b.lagged(now)))
 	}
 	if s.terms.Capped || !b.hasTurn(s, now) || room < 0 || n <= 0 {
 		return 0
@@ -104,7 +142,8 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 }
 
 func (b *budget) grant(s *socket, stage lane.Stage, urgency int, n coflow.Bytes, now coflow.Time) coflow.Bytes {
-	if b.spent+n > b.Room[urgency] {
+	now = b.lagged(now)
+	if b.spent+n > b.RoomIn(int(now/lane.Tick-b.lentAt/lane.Tick), urgency) {
 		return 0
 	}
 	b.spent += n
@@ -118,6 +157,7 @@ func (b *budget) grant(s *socket, stage lane.Stage, urgency int, n coflow.Bytes,
 }
 
 func (m *machine) countPassed(s *socket, stage lane.Stage, n coflow.Bytes) {
+	m.kernel.passed[s.side].add(m.local, n)
 	if s.terms.Window > 0 {
 		m.kernel.budgets[stage].passed += n
 	}
@@ -133,28 +173,46 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 		return
 	}
 	b := &m.kernel.budgets[stage]
-	from, to := max(s.limits[stage], s.moved), s.ready+s.terms.Standing
-	switch {
-	case stage != lane.Ask:
-		to = min(to, s.limits[stage-1])
-	case s.terms.Urgent:
-		to = min(to, s.moved+s.terms.Window)
-	default:
-		to = min(to, s.moved+s.terms.Window, max(s.limits[lane.Credit], s.moved)+max(b.Frame[0], segment))
-	}
-	if to <= from || stage == lane.Ask && !isWorthASignal(to-from, from-s.moved) {
+	from, to := m.goal(s, stage)
+	if to <= from {
 		return
 	}
 	if m.local < m.kernel.lendsUntil {
 		if n := b.spend(s, stage, to-from, m.local); n > 0 {
+			m.raiseFromBudget(s, stage, from+n, n)
 			from += n
-			m.raise(s, stage, from)
 		}
 	}
-	canWait := !s.terms.Urgent && b.Due < m.local+soon
-	if min(s.ready, to) > from && from-s.moved < segment && !canWait && outranks(s.terms.Rank, b.Bar) {
+	if min(s.ready, to) <= from || from-s.moved >= segment {
+		return
+	}
+	isFirst, canWait := outranks(s.terms.Rank, b.Bar), !s.terms.Urgent && b.Due < m.local+soon
+	if isFirst && m.local >= b.ClockFrom {
+		b.Bar, b.First = s.terms.Rank, s.flow
+	}
+	if b.Lag == 0 {
+		isFirst = s.terms.Attended
+	}
+	if isFirst && !canWait {
 		m.wakeAgent(s)
 	}
+}
+
+// goal returns between which offsets a lane wants a limit raised.
+func (m *machine) goal(s *socket, stage lane.Stage) (from, to coflow.Bytes) {
+	from, to = max(s.limits[stage], s.moved), s.ready+s.terms.Standing
+	switch inHand := s.limits[lane.Credit] - s.moved; {
+	case stage != lane.Ask:
+		return from, min(to, s.limits[stage-1])
+	case s.terms.Urgent, inHand >= segment && !s.isBlocked && m.local >= m.kernel.budgets[stage].ClockFrom:
+		to = min(to, s.moved+s.terms.Window)
+	default:
+		to = min(to, s.moved+s.terms.Window, s.moved+max(inHand, 0)+max(m.kernel.budgets[stage].Frame[0], segment))
+	}
+	if !isWorthASignal(to-from, from-s.moved) {
+		return from, from
+	}
+	return from, to
 }
 
 func (m *machine) takeMinimum(side coflow.Side, n coflow.Bytes) bool {
@@ -194,8 +252,17 @@ func (m *machine) creditMinimum(s *socket) {
 
 func (m *machine) grantMinimum(s *socket, stage lane.Stage, from, to coflow.Bytes) {
 	if m.kernel.budgets[stage].grant(s, stage, 1, to-from, m.local) > 0 {
-		m.raise(s, stage, to)
+		m.raiseFromBudget(s, stage, to, to-from)
 	}
+}
+
+func (m *machine) raiseFromBudget(s *socket, stage lane.Stage, to, n coflow.Bytes) {
+	if stage != lane.Ask {
+		s.grants = append(s.grants, lane.Dated{At: m.local, Bytes: n})
+	}
+	s.servedAt[stage] = m.local
+	s.isBlocked = s.isBlocked && stage != lane.Ask
+	m.raise(s, stage, to)
 }
 
 // pump does all that a lane can do when one of its packets passes.
@@ -214,6 +281,7 @@ func (m *machine) pump(s *socket, flags signalFlags) {
 	}
 	m.markChanged(s)
 	m.tell(s, flags)
+	m.enlist(s)
 }
 
 func (m *machine) markChanged(s *socket) {

@@ -79,6 +79,10 @@ type slot struct {
 	paired, inBand   bool
 	changed          bool
 
+	grants              []lane.Dated // of what it has spent
+	servedAt            [lane.Stages]coflow.Time
+	isListed, isBlocked bool
+
 	floorFrom, aloneUntil coflow.Time
 	floor                 floorLane
 	floorPaidAt           [lane.Stages]coflow.Time

@@ -49,6 +49,11 @@ func (t *tenure) Look() lane.State {
 	return state
 }
 
+func (t *tenure) DateGrants(dates []lane.Dated, _ coflow.Bytes) []lane.Dated {
+	dates, t.socket.grants = append(dates, t.socket.grants...), t.socket.grants[:0]
+	return dates
+}
+
 func (t *tenure) Raise(stage lane.Stage, from, to coflow.Bytes) bool {
 	t.machine.prompt(t.socket, 0)
 	unmoved := t.socket.limits[stage] == t.origin+from

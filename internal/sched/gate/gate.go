@@ -37,6 +37,7 @@ type Gate struct {
 	fineUntil      coflow.Time
 	largestSegment coflow.Bytes // of any lane so far
 	headroom       headroomUse
+	growth         []coflow.Bytes // that of the last lane.Budget
 
 	waiting [needs]pifo
 	probes  probeTurns
@@ -233,6 +234,10 @@ func (g *Gate) Grant(now coflow.Time, f *Flow, n coflow.Bytes) {
 	if g.terms.Floor {
 		g.pause(now, f, n)
 	}
+	g.windows.credit.add(now, n)
+	if g.side == coflow.Egress && f.follower == nil {
+		g.windows.payload.add(now, n)
+	}
 	g.account(now, f, n)
 }
 
@@ -244,10 +249,6 @@ func (g *Gate) account(now coflow.Time, f *Flow, n coflow.Bytes) {
 	}
 	g.aside.paths[f.path].estimate.carried += n
 	f.keepTier(n)
-	g.windows.credit.add(now, n)
-	if g.side == coflow.Egress && f.follower == nil {
-		g.windows.payload.add(now, n)
-	}
 	if f.state.Reserved && g.isPaced(f.coflow.tenant) {
 		f.state.VirtualClock += (sliceMargin * g.share(f)).Time(n)
 		f.state.Overdue = f.state.Overdue && f.lags(now)

@@ -12,7 +12,8 @@ import (
 
 // A Follower is an Owner that tells a kernel of its flow's rank.
 type Follower interface {
-	Ranked(rank lane.Rank, urgent bool)
+	// Ranked gives the ordinary rank. If isFavoured, the flow's next bytes have a better one.
+	Ranked(rank lane.Rank, urgent, isFavoured bool)
 }
 
 // Follow makes a flow a lane's.
@@ -41,7 +42,7 @@ func (g *Gate) tellFollower(f *Flow) {
 		rank = g.terms.Rules.Rank(s)
 		s.Probed, s.Reserved, s.Overdue = probed, reserved, overdue
 	}
-	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level))
+	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level), rank != f.rank)
 }
 
 // Align says up to which offset a lane has grants that it can use, and what the least is that it can use.
@@ -54,8 +55,22 @@ func (g *Gate) Align(f *Flow, granted, segment coflow.Bytes) {
 	}
 }
 
-// Spent charges n bytes that the kernel has granted. It has taken their tokens itself.
+// Spent charges a flow n bytes that the kernel has granted. That has taken their tokens itself, and SpentAt books them for the port.
 func (g *Gate) Spent(now coflow.Time, f *Flow, n coflow.Bytes) { g.account(now, f, n) }
+
+// SpentAt goes with Spent.
+func (g *Gate) SpentAt(d lane.Dated) { g.windows.credit.addAt(d.At, d.Bytes) }
+
+// ArrivedAt is Arrived for bytes that a kernel has dated.
+func (g *Gate) ArrivedAt(d lane.Dated) { g.windows.payload.addAt(d.At, d.Bytes) }
+
+// GoesByRank reports whether ranks alone say which flow is next, so that a kernel can tell too.
+func (g *Gate) GoesByRank() bool { return !g.terms.Rules.WeightedLevels() && g.CongestedFlows() == 0 }
+
+// IsBusyWithProbes reports whether probes wait on a port that has no time to spare for anything else. See missed.go.
+func (g *Gate) IsBusyWithProbes() bool {
+	return g.probes.waiting > 0 && g.IsCrowded(g.firstLargeProbe())
+}
 
 // Taken begins a step. It says by how much the kernel has moved the bucket's FreeAt.
 func (g *Gate) Taken(now coflow.Time, by [2]time.Duration) {
@@ -65,7 +80,8 @@ func (g *Gate) Taken(now coflow.Time, by [2]time.Duration) {
 }
 
 // Lend returns what a kernel may do for a need, with no limit on its Window, and the first flow that waits. Held is as for OpensAt.
-func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
+// The room grows until some time.
+func (g *Gate) Lend(now, growsUntil coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
 	unlimited := [2]coflow.Bytes{lane.Unlimited, lane.Unlimited}
 	b = lane.Budget{Bar: lane.Last, Frame: [2]coflow.Bytes{g.bulkFrame, g.frame}, Room: unlimited, Window: unlimited}
 	first = g.First(need)
@@ -81,6 +97,8 @@ func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budge
 		for urgency, limit := range [2]coflow.Rate{bulkLimit, urgentLimit} {
 			b.Room[urgency] = g.windows.room(now, held+g.kept+g.floorCredit, g.limit(now, limit)) - g.floorRoom
 		}
+		g.growth = g.windows.growth(g.growth[:0], now, growsUntil, held+g.kept+g.floorCredit, g.limit(now, bulkLimit))
+		b.Growth = g.growth
 	}
 	return b, first
 }

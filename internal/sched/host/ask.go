@@ -155,14 +155,18 @@ func (s *sendScheduler) hasRoom(f *gate.Flow) bool {
 	return room >= 0
 }
 
+// portWindow is for how long a time the port commits itself.
+func (s *sendScheduler) portWindow() time.Duration {
+	window := sendWindow + s.gate.Stretch()
+	if s.lanes.book.open > 0 {
+		window = min(window, laneSendWindow+2*s.gate.Stretch())
+	}
+	return window
+}
+
 // askRoom is what is left of the port's window for a class. Commitments to lower classes do not count.
 func (s *sendScheduler) askRoom(class gate.Class, path gate.Path, unbraked bool) coflow.Bytes {
-	g := s.gate
-	window := sendWindow + g.Stretch()
-	if s.lanes.book.open > 0 {
-		window = min(window, laneSendWindow+2*g.Stretch())
-	}
-	room := g.Rate().Over(s.window.allowedFor(class, unbraked, window))
+	room := s.gate.Rate().Over(s.window.allowedFor(class, unbraked, s.portWindow()))
 	for above := range class + 1 {
 		room -= s.committed[above][path]
 	}

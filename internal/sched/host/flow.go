@@ -55,6 +55,7 @@ type flow struct {
 	stalled     bool // the reader is absent or has no room
 	held        bool // see waits.go
 	activity    activity
+	backlogKind uint8 // as hostPort.backlogs has counted it
 	doze        doze
 
 	creditAt     coflow.Time   // since when its credit has lain unused

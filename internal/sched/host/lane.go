@@ -28,6 +28,15 @@ const (
 	signalSize = 40
 	// lateStep is how late a step must be for the kernel to serve lanes out of their turn within a coflow.
 	lateStep = 200 * time.Microsecond
+	// clockLag is a lane.Budget's Lag, where flows wait that only the core can serve. A late step makes up for as much.
+	clockLag = time.Millisecond
+	// clockedRTT is the longest round trip that the kernel's clock allows for. It has one window and one time-out for all asks.
+	clockedRTT = time.Millisecond
+	// mostClocked is the most backlogged flows of a port that is left to that clock, which looks at them all for each grant.
+	mostClocked = 256
+	// A budget's room stops growing floorGap before the floor begins. That pays at half the port's rate from then on, whatever
+	// the window holds, and the gap takes up the last burst and the credit that is still out.
+	floorGap = 10 * time.Millisecond
 )
 
 // A laneBook is what both ports know of the kernel and its lanes.
@@ -49,6 +58,7 @@ type lanePort struct {
 	units     coflow.Bytes // in unit probes that wait for TCP
 	lateUnits coflow.Bytes // in those that are overdue
 	old       coflow.Bytes // the sum of that field of outstandingCredit
+	dates     []lane.Dated // scratch
 }
 
 func newLanePort(p *hostPort, book *laneBook) lanePort {
@@ -62,12 +72,14 @@ type laneEnd struct {
 	terms      lane.Terms
 	traced     laneTrace
 	standing
-	unit      unitProbe
-	over      bool         // the flow no longer uses it
-	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
-	foretold  coflow.Bytes // The sender has said that so many are written.
-	released  bool         // It has said, or is to say, that no more will be.
-	owed      coflow.Bytes // its part of the lanePort's
+	unit       unitProbe
+	isFavoured bool         // as the gate has told
+	isOdd      bool         // Something else keeps the kernel's clock from serving it well. See publishTerms.
+	over       bool         // the flow no longer uses it
+	announced  coflow.Bytes // The sender has said that so many bytes were the flow's own.
+	foretold   coflow.Bytes // The sender has said that so many are written.
+	released   bool         // It has said, or is to say, that no more will be.
+	owed       coflow.Bytes // its part of the lanePort's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.
 	probeDue bool            // The sender is to ask for a probe, or has asked this receiver for one.
@@ -85,9 +97,10 @@ type laneEnd struct {
 }
 
 // Ranked implements gate.Follower.
-func (l *laneEnd) Ranked(rank lane.Rank, urgent bool) {
+func (l *laneEnd) Ranked(rank lane.Rank, urgent, isFavoured bool) {
 	terms := l.terms
-	terms.Rank, terms.Urgent = rank, urgent
+	l.isFavoured = isFavoured
+	terms.Rank, terms.Urgent, terms.Attended = rank, urgent, isFavoured || l.isOdd
 	l.setTerms(terms)
 }
 
@@ -122,14 +135,43 @@ func (p *lanePort) close(now coflow.Time, f *flow) {
 	f.lane.setTerms(lane.Terms{})
 	f.lane.over = true
 	spent := f.lane.Look().Spent // The kernel could spend until just now.
-	p.traceGrant(p.whileLent(now), f, spent)
-	p.chargeSpent(now, f, spent)
+	p.traceGrants(f, p.chargeSpent(now, f, spent))
 }
 
-func (p *lanePort) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) {
-	if n > 0 {
-		p.charge(now, f, n, (*gate.Gate).Spent)
+// chargeSpent books n bytes that the kernel has granted a lane, and returns their dates, which the next call overwrites.
+func (p *lanePort) chargeSpent(now coflow.Time, f *flow, n coflow.Bytes) []lane.Dated {
+	if n == 0 {
+		return nil
 	}
+	p.dates = f.lane.DateGrants(p.dates[:0], n)
+	for _, d := range p.dates {
+		p.gate.SpentAt(d)
+	}
+	p.charge(now, f, n, (*gate.Gate).Spent)
+	return p.dates
+}
+
+// bookPassed is chargeSpent for bytes that have passed the port.
+func (p *lanePort) bookPassed(now coflow.Time, n coflow.Bytes) {
+	p.dates = lane.Date(p.dates[:0], p.book.kernel.Passed(p.side), n, p.book.lentAt, now)
+	for _, d := range p.dates {
+		p.gate.ArrivedAt(d)
+	}
+}
+
+// isLeftToClock reports whether the kernel's clock can serve all that comes first at the port, so that the core needs no timer.
+func (p *lanePort) isLeftToClock() bool {
+	if p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
+		return false
+	}
+	for _, need := range [...]gate.Need{gate.NeedGrant, gate.NeedAsk} {
+		if f := p.gate.First(need); f != nil {
+			if l := f.Owner.(end).common().lane; l == nil || l.terms.Attended {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (p *lanePort) owe(f *flow, announcement coflow.Bytes) {
@@ -148,13 +190,12 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 	if max(l.FloorUntil, was.FloorUntil) > now {
 		g.LeaveToKernel(&f.gated, l.FloorUntil)
 	}
-	p.traceLook(now, f)
-	p.chargeSpent(now, f, l.Spent)
+	p.traceLook(now, f, p.chargeSpent(now, f, l.Spent))
 	if l.Returned > 0 {
 		g.Refund(&f.gated, l.Returned)
 	}
 	if n := l.Moved - f.offset; n > 0 {
-		g.Arrived(now, n)
+		p.bookPassed(now, n)
 		p.owe(f, wire.PeerHeader)
 		p.advance(now, f, n)
 	}
@@ -185,6 +226,8 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 func (f *flow) publishTerms(window coflow.Bytes) {
 	terms := f.lane.terms
 	terms.Capped = f.gated.Capped()
+	f.lane.isOdd = terms.Capped || window == 0 || !f.lane.InBand || f.lane.Unclocked || f.RTT() > clockedRTT
+	terms.Attended = f.lane.isOdd || f.lane.isFavoured
 	terms.Window, terms.Standing, terms.Busiest = window, f.lane.allowed, f.coflow.busiest()
 	if f.side == coflow.Ingress { // Its count there waits for the senders' announcements.
 		terms.Busiest = max(terms.Busiest, f.coflow.ports[f.side].gated.Attained()-f.coflow.ticket.Inherited)

@@ -53,6 +53,10 @@ func (l *testLane) Return(to coflow.Bytes) coflow.Bytes {
 	return was[lane.Send] - l.Limits[lane.Send]
 }
 
+func (*testLane) DateGrants(dates []lane.Dated, n coflow.Bytes) []lane.Dated {
+	return append(dates, lane.Dated{Bytes: n})
+}
+
 func (*testLane) SetTerms(lane.Terms) {}
 func (e testLaneEnd) Signal() string  { return fmt.Sprint(e.side, " with key ", e.Key) }
 
@@ -80,11 +84,20 @@ type testKernel struct {
 	unseen  coflow.Bytes
 }
 
+func (*testKernel) HasClock() bool                                    { return false }
+func (*testKernel) FloorBegins() coflow.Time                          { return coflow.Never }
+func (*testKernel) Passed(coflow.Side) lane.Tally                     { return noTally{} }
 func (*testKernel) Taken(coflow.Side) (by [2]time.Duration)           { return by }
 func (k *testKernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return k.unseen }
 func (k *testKernel) Lend(_, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
 	k.until, k.budgets = until, *budgets
 }
+
+// A noTally has counted nothing, so all bytes are dated by their looks.
+type noTally struct{}
+
+func (noTally) Newest() int64                         { return -1 }
+func (noTally) Take(int64, coflow.Bytes) coflow.Bytes { return 0 }
 
 type laneNet struct {
 	*testNet

@@ -27,19 +27,21 @@ type laneTrace struct {
 }
 
 // traceLook tells of the lane's newest State, before the flow has taken that in.
-func (p *lanePort) traceLook(now coflow.Time, f *flow) {
+// The grants are the dates of what the kernel has spent.
+func (p *lanePort) traceLook(now coflow.Time, f *flow, grants []lane.Dated) {
 	if p.config.Trace == nil {
 		return
 	}
 	l, at := f.lane, p.whileLent(now)
-	offset, spent := f.offset, l.Spent
-	end := min(l.Moved, offset+l.traced.granted+spent) // The rest was the floor's, or granted to the lane's last flow.
+	offset := f.offset
+	end := min(l.Moved, offset+l.traced.granted+l.Spent) // The rest was the floor's, or granted to the lane's last flow.
 	if timed, is := l.Lane.(lane.Timed); is && end > offset {
 		departures, since := timed.Departures(now), p.book.lentAt
 		for _, d := range departures {
 			n := max(min(d.Moved, end)-offset, 0)
-			lacking := max(n-l.traced.granted, 0)
-			p.traceGrant(min(d.At, at), f, lacking)
+			for ; n > l.traced.granted; grants = grants[1:] {
+				p.traceGrants(f, grants[:1])
+			}
 			if d.Moved > end { // After a long pause the kernel remembers only the floor's bytes.
 				d.At = p.whileLent(d.At)
 			}
@@ -48,10 +50,10 @@ func (p *lanePort) traceLook(now coflow.Time, f *flow) {
 				kind = trace.SentEarlier
 			}
 			p.traceMove(d.At, kind, f, offset, n)
-			offset, spent, since = offset+n, spent-lacking, max(since, d.At)
+			offset, since = offset+n, max(since, d.At)
 		}
 	}
-	p.traceGrant(at, f, spent)
+	p.traceGrants(f, grants)
 	if l.Returned > 0 {
 		p.traceBytes(max(at, l.traced.latest), trace.Returned, f, 0, l.Returned)
 	}
@@ -63,6 +65,12 @@ func (p *lanePort) traceLook(now coflow.Time, f *flow) {
 
 // whileLent is the latest time, up to some other, at which the kernel could grant. This agent may have been paused since.
 func (p *lanePort) whileLent(at coflow.Time) coflow.Time { return min(at, p.book.lentUntil) }
+
+func (p *lanePort) traceGrants(f *flow, grants []lane.Dated) {
+	for _, d := range grants {
+		p.traceGrant(d.At, f, d.Bytes)
+	}
+}
 
 func (p *lanePort) traceGrant(at coflow.Time, f *flow, n coflow.Bytes) {
 	if t := &f.lane.traced; n > 0 {

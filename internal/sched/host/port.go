@@ -23,8 +23,9 @@ type hostPort struct {
 	live, late coflow.Bytes
 	// delayed is the part of late that is sure to come, and perhaps all at once. So the port keeps room for all of it.
 	// See journal/bugs/in-place/behind-a-long-queue.md.
-	delayed coflow.Bytes
-	event   trace.Event // scratch, so that tracing allocates nothing
+	delayed  coflow.Bytes
+	backlogs [2]int      // how many flows are backlogged: streams, and those in place
+	event    trace.Event // scratch, so that tracing allocates nothing
 
 	config  *Config
 	terms   *lease.Terms
@@ -32,6 +33,9 @@ type hostPort struct {
 	coflows *Coflows
 	counts  *Counts
 }
+
+// These index backlogs.
+const streamBacklog, laneBacklog = 0, 1
 
 func newHostPort(side coflow.Side, g *gate.Gate, c *Config, terms *lease.Terms, table *paths.Table, coflows *Coflows, counts *Counts) *hostPort {
 	return &hostPort{
@@ -86,6 +90,16 @@ func (p *hostPort) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 func (p *hostPort) setActivity(now coflow.Time, f *flow, to activity) {
 	c, was := f.coflow, f.activity
 	f.activity = to
+	if was == backloggedNow {
+		p.backlogs[f.backlogKind]--
+	}
+	if to == backloggedNow {
+		f.backlogKind = streamBacklog
+		if f.lane != nil {
+			f.backlogKind = laneBacklog
+		}
+		p.backlogs[f.backlogKind]++
+	}
 	if p.side == coflow.Ingress && (was == backloggedNow) != (to == backloggedNow) {
 		c.busy.follow(now, f, p.terms.Observing())
 	}

@@ -286,7 +286,12 @@ func (r *Receiver) step(now coflow.Time) coflow.Time {
 	}
 	g := r.sched.gate
 	g.Tick(now)
-	return min(r.prober.releaseProbes(now), r.sched.giveCredit(now), g.Tick(now), r.sched.nextExpiry, r.sched.pingCongested(now))
+	probesAt, opens := r.prober.releaseProbes(now), r.sched.giveCredit(now)
+	due := min(probesAt, g.Tick(now), r.sched.nextExpiry, r.sched.pingCongested(now))
+	if r.sched.lanes.isLeftToClock() {
+		return due
+	}
+	return min(opens, due)
 }
 
 // hear takes a message from a flow's sender. It returns the flow if it has accepted payload for it, or if the flow has a lane.

@@ -227,7 +227,12 @@ func (s *Sender) step(now coflow.Time) coflow.Time {
 	}
 	clear(s.sched.toAsk)
 	s.sched.toAsk = s.sched.toAsk[:0]
-	return min(next, g.Tick(now), s.sched.timeoutAlarm(next), s.nextReopen, s.notices.Next(now))
+	next = min(next, s.sched.timeoutAlarm(next))
+	due := min(g.Tick(now), s.nextReopen, s.notices.Next(now))
+	if s.sched.lanes.isLeftToClock() {
+		return due
+	}
+	return min(next, due)
 }
 
 // hear takes a message from a flow's receiver.

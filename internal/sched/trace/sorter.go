@@ -18,14 +18,16 @@ type Sorter struct {
 // Trace implements Sink, but takes events in any order.
 func (s *Sorter) Trace(e *Event) { s.step = append(s.step, *e) }
 
-// Flush ends a step. An event that is older than one of an earlier step gets that one's time.
-func (s *Sorter) Flush() {
+// Flush ends a step that began at some time. An event that is older than one of an earlier step gets that one's time.
+// One from after the step began is kept for the next, which may learn of older ones on other lanes.
+func (s *Sorter) Flush(began coflow.Time) {
 	slices.SortStableFunc(s.step, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
-	for i := range s.step {
-		e := &s.step[i]
+	n := 0
+	for ; n < len(s.step) && s.step[n].At <= began; n++ {
+		e := &s.step[n]
 		s.latest = max(s.latest, e.At)
 		e.At = s.latest
 		s.To.Trace(e)
 	}
-	s.step = s.step[:0]
+	s.step = slices.Delete(s.step, 0, n)
 }

@@ -19,10 +19,22 @@ func TestASorterKeepsTheOrderOfTimeWithinAndAcrossSteps(t *testing.T) {
 		for _, e := range step {
 			s.Trace(&e)
 		}
-		s.Flush()
+		s.Flush(step[0].At)
 	}
 	want := list{{At: 2, Kind: Granted}, {At: 2, Kind: Sent}, {At: 5, Kind: Leased}, {At: 5, Kind: Granted}, {At: 5, Kind: Sent}, {At: 7, Kind: Changed}}
 	if !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestASorterKeepsWhatHappenedDuringAStepForTheNext(t *testing.T) {
+	var got list
+	s := Sorter{To: &got}
+	s.Trace(&Event{At: 9, Kind: Granted})
+	s.Flush(5)
+	s.Trace(&Event{At: 6, Kind: Sent})
+	s.Flush(10)
+	if want := (list{{At: 6, Kind: Sent}, {At: 9, Kind: Granted}}); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

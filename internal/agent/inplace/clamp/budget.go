@@ -39,6 +39,7 @@ func (k *Kernel) Changed(numbers []uint32) []uint32 {
 		k.read[stage].settled = atomic.LoadInt64(&k.agent.Budgets[stage].Settled)
 		k.read[stage].passed = atomic.LoadInt64(&k.agent.Budgets[stage].Passed)
 	}
+	k.forgetGrants()
 	for i := range k.agent.Changed {
 		if word := &k.agent.Changed[i]; atomic.LoadUint64(word) != 0 {
 			for set := atomic.SwapUint64(word, 0); set != 0; set &= set - 1 {
@@ -67,9 +68,7 @@ func (k *Kernel) Taken(side coflow.Side) (by [2]time.Duration) {
 func (k *Kernel) Withdraw(side coflow.Side, n coflow.Bytes) (unseen coflow.Bytes) {
 	stage := lane.Granting(side)
 	b := &k.agent.Budgets[stage]
-	for i := range b.MostSpent {
-		atomic.AddInt64(&b.MostSpent[i], -int64(n))
-	}
+	atomic.AddInt64(&b.Withdrawn, int64(n))
 	return coflow.Bytes(atomic.LoadInt64(&b.Spent) - k.read[stage].settled)
 }
 
@@ -82,9 +81,15 @@ func (k *Kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget)
 			b.First = first.Number()
 		}
 		b.Rate, b.Depth, b.Lead, b.Stretch = uint64(from.Rate), uint32(from.Depth), uint32(from.Lead), uint32(from.Stretch)
+		b.ClockFrom, b.Lag, b.Commitment, b.Patience = int64(from.ClockFrom), uint32(from.Lag), int64(from.Commitment), uint32(from.Patience)
+		b.UrgentRoom = int64(from.Room[1] - from.Room[0])
+		if granted, first := read.settled+b.Withdrawn, int(now/lane.Tick); stage != int(lane.Ask) {
+			for tick := first; tick <= int(until/lane.Tick); tick++ {
+				b.MostGranted[tick%lane.Ticks] = granted + int64(from.RoomIn(tick-first, 0))
+			}
+		}
 		for i := range from.Frame {
 			b.Frame[i] = uint32(from.Frame[i])
-			b.MostSpent[i] = read.settled + int64(from.Room[i])
 			b.MostUnused[i] = read.settled - read.passed + int64(from.Window[i])
 			moveBucket(&b.FreeAt[i], read.freeAt[i], int64(from.FreeAt[i]), int64(now-from.Depth))
 			read.freeAt[i] = int64(from.FreeAt[i])
@@ -93,6 +98,9 @@ func (k *Kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget)
 	atomic.StoreUint64(&k.agent.LendsUntil, uint64(until))
 	atomic.StoreUint64(&k.agent.StepsAt, uint64(budgets[lane.Send].Due))
 }
+
+// FloorBegins implements lane.Kernel.
+func (k *Kernel) FloorBegins() coflow.Time { return coflow.Time(k.agent.Expires) }
 
 // LentUntil is when the budgets become void.
 func (k *Kernel) LentUntil() coflow.Time { return coflow.Time(k.agent.LendsUntil) }

@@ -6,6 +6,7 @@
 
 #include "bbr.h"
 #include "intercept.h"
+#include "winding.h"
 
 // describe is not inlined, so that the object says how a socket_info is laid out.
 static __noinline void describe(struct socket_info *info, struct tcp_sock *tp)
@@ -121,6 +122,8 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 		backoff = ((struct inet_connection_sock *)tp)->icsk_backoff;
 	}
 	bpf_sk_release(sk);
+	if (enlist(number))
+		wind(skb, true);
 	if (!(options & PROMPT_SILENT))
 		pump(skb, ETH_HLEN, number, (options & PROMPT_PING ? PING : 0) | (options & PROMPT_ACK ? ACK_NOW : 0), true);
 	__u64 newest = FRESH(slot->ack_and_edge);

@@ -5,6 +5,7 @@
 // The programs that see every packet of an interface. They queue and copy no payload. Each header does one job.
 
 #include "calls.h"
+#include "clock.h"
 #include "dscp.h"
 #include "endings.h"
 #include "gentle.h"

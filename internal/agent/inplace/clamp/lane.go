@@ -121,6 +121,9 @@ func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 	if t.Capped {
 		terms.Urgent |= uint32(bpfUrgencyHAS_CAP)
 	}
+	if t.Attended {
+		terms.Urgent |= uint32(bpfUrgencyATTENDED)
+	}
 	if t.Minimum {
 		terms.Urgent |= uint32(bpfUrgencyGETS_MINIMUM)
 	}

@@ -9,6 +9,7 @@
 #include "holdable.h"
 #include "minimum.h"
 #include "signal.h"
+#include "winding.h"
 
 #define PING_PERIOD (100 * MILLISECOND)
 #define CHEAP_COPY 16384 // A larger packet is copied for a signal only if a lane would otherwise stand still.
@@ -57,9 +58,42 @@ static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 se
 
 enum outcome { RAISED = 1, NEEDS_AGENT = 2, NEEDS_AGENT_SOON = 4 };
 
-// serve raises one limit as far as the stage before it allows, if the budget has the bytes.
+// goal returns how far a lane wants a limit raised from some offset. That is as far as the stage before it allows.
+static __always_inline __u32 goal(struct budget *b, struct slot *slot, __u64 stage, __u32 from, __s64 now)
+{
+	struct lanes *l = &slot->lanes;
+	if (stage == CREDIT)
+		return earlier(l->their_ready + l->terms[INGRESS].standing, l->their_want);
+	struct terms *terms = &l->terms[EGRESS];
+	if (stage == SEND)
+		return earlier(l->ready + terms->standing, l->credit);
+	// A large coflow's receiver may be busy, so it is tried with a frame. Once it answers in time, the core would ask for the rest.
+	__s64 in_hand = most(since(l->credit, slot->sent), 0), window = terms->window;
+	bool streams = in_hand >= l->segment && !l->is_blocked && now >= b->clock_from;
+	if (!(terms->urgent & URGENT_RANK) && !streams)
+		window = least(window, in_hand + most(b->frame[false], l->segment));
+	__u32 to = earlier(l->ready + terms->standing, slot->sent + window);
+	return is_worth_a_signal(since(to, from), since(from, slot->sent), l->segment) ? to : from;
+}
+
+// wait_in_turn follows when a lane stands still for want of a grant. Where the clock serves the port, only a lane that has
+// more to it than its rank needs the agent.
+static __always_inline int wait_in_turn(struct budget *b, struct terms *terms, __u32 number, __s64 now)
+{
+	bool is_first = outranks(&terms->rank, &b->bar);
+	if (is_first && now >= b->clock_from) {
+		b->bar = terms->rank;
+		b->first = number;
+	}
+	if (b->lag ? !is_first : !(terms->urgent & ATTENDED))
+		return 0;
+	return terms->urgent & URGENT_RANK ? NEEDS_AGENT : NEEDS_AGENT_SOON;
+}
+
+// serve raises one limit towards its goal, if the budget has the bytes.
 __noinline int serve(__u32 number, __u64 stage)
 {
+	stage = bounded(stage);
 	struct agent *agent = find_agent();
 	struct slot *slot = slot_at(number);
 	if (!agent || !slot || stage >= STAGES)
@@ -67,25 +101,18 @@ __noinline int serve(__u32 number, __u64 stage)
 	struct lanes *l = &slot->lanes;
 	bool receives = stage == CREDIT;
 	struct terms *terms = receives ? &l->terms[INGRESS] : &l->terms[EGRESS];
-	__u32 moved = receives ? slot->peer_seq : slot->sent;
-	__u32 ready = receives ? l->their_ready : l->ready;
-	__u32 segment = segment_of(l, receives);
-	__u32 allowed = receives ? l->their_want : l->credit;
-	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved);
-
 	if (!terms->window)
 		return 0;
 	struct budget *b = &agent->budgets[stage];
-	if (stage == ASK) // A large coflow's receiver may be busy, so it is tried with a frame.
-		allowed = moved + least(terms->window, terms->urgent & URGENT_RANK ? terms->window : most(since(allowed, moved), 0) + most(b->frame[false], segment));
-	__u32 to = earlier(ready + terms->standing, allowed);
-	if (stage == ASK ? !is_worth_a_signal(since(to, from), since(from, moved), segment) : !after(to, from))
+	__s64 now = bpf_ktime_get_ns();
+	__u32 moved = receives ? slot->peer_seq : slot->sent;
+	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved), to = goal(b, slot, stage, from, now);
+	if (!after(to, from))
 		return 0;
 	int n = spend(number, stage, limit, from, to);
 	from += n;
-	bool stands = after(earlier(ready, to), from) && since(from, moved) < segment;
-	enum outcome waits = terms->urgent & URGENT_RANK ? NEEDS_AGENT : NEEDS_AGENT_SOON;
-	return (n ? RAISED : 0) | (stands && outranks(&terms->rank, &b->bar) ? waits : 0);
+	bool stands = after(earlier(receives ? l->their_ready : l->ready, to), from) && since(from, moved) < segment_of(l, receives);
+	return (n ? RAISED : 0) | (stands ? wait_in_turn(b, terms, number, now) : 0);
 }
 
 static __always_inline int serve_or_pay(__u32 number, __u32 stage, bool is_at_floor)
@@ -182,6 +209,8 @@ __noinline int pump(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 			others |= NEEDS_AGENT;
 	}
 	mark_changed(agent, number);
+	if (enlist(number) && link_header && can_copy)
+		wind(skb, false);
 	int needs = others | sending;
 	if (tell(skb, link_header, number, flags, can_copy) || needs & NEEDS_AGENT || (needs & NEEDS_AGENT_SOON && !steps_soon(agent)))
 		wake_agent(number, 0);

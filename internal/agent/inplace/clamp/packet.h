@@ -12,7 +12,7 @@
 #define LARGEST_HEADERS 128
 
 // A copy is to become one of these.
-enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW, OWN_WINDOW, NAMED_SYN_ACK };
+enum purpose { NO_COPY, SIGNAL, WINDOW_UPDATE, SHUT_WINDOW, OLD_BYTES, AS_IT_IS, WHOLE_WINDOW, OWN_WINDOW, NAMED_SYN_ACK, TICK };
 
 static __always_inline bool leaves(__u32 purpose) { return purpose == SIGNAL || purpose == OWN_WINDOW; }
 

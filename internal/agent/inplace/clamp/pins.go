@@ -101,5 +101,5 @@ func Remove(pins string) (removed bool, err error) {
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(pins, entry.Name()))
 	}
-	return len(entries) > 0, errors.Join(err, packethook.Remove(paths...))
+	return len(entries) > 0, errors.Join(err, packethook.Remove(paths...), deleteClockInterfaces(clockInterfaces(pins)))
 }

@@ -14,8 +14,44 @@ import (
 )
 
 type bpfAgent struct {
-	_          structs.HostLayout
-	Budgets    [3]bpfBudget
+	_       structs.HostLayout
+	Budgets [3]bpfBudget
+	Passed  [2]bpfTally
+	Clock   struct {
+		_            structs.HostLayout
+		Namespace    uint64
+		Interfaces   [2]uint32
+		TicksAt      int64
+		AwaitedSince int64
+		MovedAt      int64
+		Winding      uint32
+		Core         uint32
+		EarlyLaps    uint32
+		Padding      uint32
+		Listed       [512]uint64
+		ListedWords  [8]uint64
+		BeganAt      int64
+		Committed    [2]int64
+		LanesLeft    uint64
+		WordsLeft    uint64
+		Word         uint32
+		Group        uint32
+		Found        uint32
+		Unused       uint32
+		Firsts       [3]struct {
+			_      structs.HostLayout
+			Rank   bpfRank
+			Waited uint32
+			Number uint32
+		}
+	}
+	GrantsLogged uint64
+	GrantLog     [32768]struct {
+		_     structs.HostLayout
+		At    uint64
+		Lane  uint32
+		Bytes uint32
+	}
 	StepsAt    uint64
 	LendsUntil uint64
 	Expires    uint64
@@ -53,21 +89,27 @@ type bpfAgent struct {
 }
 
 type bpfBudget struct {
-	_          structs.HostLayout
-	Spent      int64
-	Settled    int64
-	Passed     int64
-	MostSpent  [2]int64
-	MostUnused [2]int64
-	FreeAt     [2]int64
-	Due        int64
-	Bar        bpfRank
-	Rate       uint64
-	Depth      uint32
-	Lead       uint32
-	Stretch    uint32
-	Frame      [2]uint32
-	First      uint32
+	_           structs.HostLayout
+	Spent       int64
+	Settled     int64
+	Passed      int64
+	Withdrawn   int64
+	MostUnused  [2]int64
+	Commitment  int64
+	FreeAt      [2]int64
+	Due         int64
+	ClockFrom   int64
+	Bar         bpfRank
+	Rate        uint64
+	Depth       uint32
+	Lead        uint32
+	Stretch     uint32
+	Lag         uint32
+	Patience    uint32
+	Frame       [2]uint32
+	First       uint32
+	UrgentRoom  int64
+	MostGranted [256]int64
 }
 
 type bpfEndpoint struct {
@@ -144,6 +186,8 @@ type bpfLanes struct {
 	TheirOwner   uint64
 	TheirLabel   uint64
 	Label        uint32
+	IsBlocked    uint32
+	ServedAt     [3]uint32
 	Unused       uint32
 	FloorFrom    uint64
 	FloorPaidAt  [3]uint64
@@ -325,7 +369,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [8]byte
+	_             [56]byte
 }
 
 type bpfSocketInfo struct {
@@ -352,6 +396,12 @@ type bpfTag struct {
 	Generation uint32
 }
 
+type bpfTally struct {
+	_      structs.HostLayout
+	Newest uint64
+	Words  [256]uint64
+}
+
 type bpfTerms struct {
 	_        structs.HostLayout
 	Rank     bpfRank
@@ -374,6 +424,7 @@ type bpfUrgency uint32
 const (
 	bpfUrgencyURGENT_RANK  bpfUrgency = 1
 	bpfUrgencyGETS_MINIMUM bpfUrgency = 2
+	bpfUrgencyATTENDED     bpfUrgency = 4
 	bpfUrgencyHAS_CAP      bpfUrgency = 16
 )
 
@@ -408,6 +459,7 @@ const (
 	bpfProgPrompt      = "prompt"
 	bpfProgReadSignal  = "read_signal"
 	bpfProgRestartBbr  = "restart_bbr"
+	bpfProgTick        = "tick"
 	bpfProgWriteSignal = "write_signal"
 )
 
@@ -468,6 +520,7 @@ type bpfProgramSpecs struct {
 	Prompt      *ebpf.ProgramSpec `ebpf:"prompt"`
 	ReadSignal  *ebpf.ProgramSpec `ebpf:"read_signal"`
 	RestartBbr  *ebpf.ProgramSpec `ebpf:"restart_bbr"`
+	Tick        *ebpf.ProgramSpec `ebpf:"tick"`
 	WriteSignal *ebpf.ProgramSpec `ebpf:"write_signal"`
 }
 
@@ -571,6 +624,7 @@ type bpfPrograms struct {
 	Prompt      *ebpf.Program `ebpf:"prompt"`
 	ReadSignal  *ebpf.Program `ebpf:"read_signal"`
 	RestartBbr  *ebpf.Program `ebpf:"restart_bbr"`
+	Tick        *ebpf.Program `ebpf:"tick"`
 	WriteSignal *ebpf.Program `ebpf:"write_signal"`
 }
 
@@ -591,6 +645,7 @@ func (p *bpfPrograms) Close() error {
 		p.Prompt,
 		p.ReadSignal,
 		p.RestartBbr,
+		p.Tick,
 		p.WriteSignal,
 	)
 }

@@ -62,6 +62,9 @@ func TestTheVerifierAcceptsEveryProgram(t *testing.T) {
 		m.Pinning = ebpf.PinNone
 	}
 	loaded, err := ebpf.NewCollection(spec)
+	if refusal, is := errors.AsType[*ebpf.VerifierError](err); is {
+		t.Logf("%-40v", refusal) // the end of the verifier's log
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,11 @@
 #define DEPARTURES 16
 #define LANE_TICKS 16
 #define PORT_TICKS 64
+#define TICK_SHIFT 19 // These two are lane.Tick and lane.Ticks.
+#define TICKS 256
+#define LOGGED_GRANTS 32768 // Both ports of 25 Gbps make fewer in 100 ms.
+#define NO_LANE 0xffffffff
+#define LAST_LEVEL 255 // That of lane.Last.
 
 enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
@@ -19,7 +24,7 @@ enum event {
 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
-enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2, HAS_CAP = 16 };
+enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2, ATTENDED = 4, HAS_CAP = 16 };
 enum label_flag { LABEL_IS_NEW = 256 };
 enum owner_flag { OWNER_ENDS = 1 };
 enum held {
@@ -98,7 +103,9 @@ struct lanes {
 	__u64 owner, their_owner;
 	// The high half is the peer's last label. With LABEL_IS_NEW, no agent has its claim yet, and the program had written up to the low half.
 	__u64 their_label;
-	__u32 label, unused;
+	__u32 label;
+	__u32 is_blocked; // The clock has found the sender's last ask unanswered for too long.
+	__u32 served_at[STAGES], unused; // The kernel last raised each limit then, in units of 1,024 ns.
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
 	__u64 floor_paid_at[STAGES];
@@ -155,14 +162,52 @@ struct budget {
 	__s64 spent;   // A grant is added to this before it is made,
 	__s64 settled; // and to this once the agent can find it in its slot.
 	__s64 passed;
-	__s64 most_spent[2], most_unused[2];
+	__s64 withdrawn; // The agent has granted so much itself.
+	__s64 most_unused[2], commitment;
 	__s64 free_at[2];
-	__s64 due;
+	__s64 due, clock_from;
 	struct rank bar;
 	__u64 rate;
-	__u32 depth, lead, stretch;
+	__u32 depth, lead, stretch, lag, patience;
 	__u32 frame[2];
 	__u32 first;
+	// In each of the coming ticks, spent and withdrawn together may come to this, and for an urgent lane to so much more.
+	// Each word holds by itself, so a mix of two loans grants nothing that neither would.
+	__s64 urgent_room, most_granted[TICKS];
+};
+
+// This is a lane.Tally. The high half of a word numbers its tick, and the low half counts bytes.
+struct tally {
+	__u64 newest, words[TICKS];
+};
+
+struct logged_grant {
+	__u64 at;
+	__u32 lane, bytes; // The first is the slot's number times SIDES, plus the side.
+};
+
+struct first {
+	struct rank rank;
+	__u32 waited, number;
+};
+
+// This is explained in clock.h.
+struct clock {
+	__u64 namespace; // It reaches the connections of the one with this cookie.
+	__u32 interfaces[2]; // Its packet leaves by one, and comes back by the other.
+	__s64 ticks_at;      // It is 0 while the clock stands.
+	__s64 awaited_since; // It was started then, and its packet has yet to come back, unless this is 0.
+	__s64 moved_at;      // The agent last brought it to its own core then, or this is 0 if a packet has started it since.
+	__u32 winding;       // This counts its starts. The packet bears the number, which also says which way round it goes.
+	__u32 core, early_laps, padding;
+	__u64 listed[MAX_CONNS / 64];            // It has a bit for each slot that may have bytes ready,
+	__u64 listed_words[MAX_CONNS / 64 / 64]; // and this for each of those words that may have any.
+
+	// The rest belongs to the tick that is running.
+	__s64 began_at, committed[2];
+	__u64 lanes_left, words_left;
+	__u32 word, group, found, unused;
+	struct first firsts[STAGES];
 };
 
 // A tag ties a socket to its slot. Addresses could not, since another connection may have them once this one is gone.
@@ -173,6 +218,10 @@ struct tag {
 // This is what the agent and the kernel share besides the slots.
 struct agent {
 	struct budget budgets[STAGES];
+	struct tally passed[SIDES];
+	struct clock clock;
+	__u64 grants_logged; // The log is a ring of the grants from the budgets, by which the agent dates them.
+	struct logged_grant grant_log[LOGGED_GRANTS];
 	__u64 steps_at;    // The agent looks again by this time, unless it is 0.
 	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
 	__u64 expires;     // and from this one the kernel pays the floor.
