@@ -39,6 +39,11 @@ const (
 	floorGap = 10 * time.Millisecond
 )
 
+// sleepsByClock leaves ordinary lanes to the kernel's clock even while the agent is on time, which saves three steps in four. It is off
+// because 16 real hosts then had a worse mean. Turn it on once the clock matches lanes as well as the core does there.
+// See journal/decisions/a-late-agents-kernel.md.
+const sleepsByClock = false
+
 // A laneBook is what both ports know of the kernel and its lanes.
 type laneBook struct {
 	kernel         lane.Kernel
@@ -161,7 +166,7 @@ func (p *lanePort) bookPassed(now coflow.Time, n coflow.Bytes) {
 
 // isLeftToClock reports whether the kernel's clock can serve all that comes first at the port, so that the core needs no timer.
 func (p *lanePort) isLeftToClock() bool {
-	if p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
+	if !sleepsByClock || p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
 		return false
 	}
 	for _, need := range [...]gate.Need{gate.NeedGrant, gate.NeedAsk} {
