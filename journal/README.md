@@ -178,6 +178,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Naming an uplink that does not look full](decisions/naming-the-bottleneck.md)
 - 2027-01-08 [Three queues in the switches](decisions/dscp.md)
 - 2027-01-08 [Coflows that nobody names](decisions/inferred-coflows.md)
+- 2027-01-10 [Hosts with no agent](decisions/hosts-with-no-agent.md)
 
 ## Measurements
 

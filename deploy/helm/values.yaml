@@ -23,6 +23,8 @@ inPlace:
   pod_tenants: {}
   # Connections to these ports, such as ["7100-7199"], are scheduled with no plugin. That needs a default_tenant.
   unclaimed_ports: []
+  # So are those with these servers, which have no agent, such as ["10.9.0.0/16:443"] for an object store.
+  external: []
   default_tenant: ""
 
 agent:

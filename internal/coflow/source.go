@@ -17,7 +17,7 @@ const FirstListed, endListed ID = 7 << 50, 1 << 53
 type Source struct {
 	Tenant      Tenant `json:",omitempty"`
 	Application string `json:",omitempty"` // a workload, a control group or a Unix user, named alike on all hosts
-	Ports       string `json:",omitempty"` // the entry of unclaimed_ports that has the server's port
+	Ports       string `json:",omitempty"` // the entry of unclaimed_ports that has the server's port, or "external"
 }
 
 // MaxApplication is the most bytes in the name of a Source's application.
@@ -46,7 +46,7 @@ func (id ID) Inferred() bool { return id >= FirstInferred || FirstListed <= id &
 
 // An OwnerRule says whose the unclaimed connections of some users, cgroups or pods are.
 type OwnerRule struct {
-	Kind  string // "users", "cgroups" or "pods"
+	Kind  string // "users", "cgroups" or "pods"; or "external" for a server that has no agent, and no owner
 	Name  string
 	Owner string // a tenant, perhaps with an urgency
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/version"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -53,6 +54,7 @@ func (c *Coordinator) Status(ctx context.Context, by registry.Caller, listHosts 
 		Settings: showSettings(setup.Settings), Limits: showLimits(setup.Enforced()), HostsObserving: uint32(setup.Observers()),
 		Protocol: uint32(setup.Protocol()), HostVersions: map[string]uint32{}, Racks: c.showRacks(setup),
 	}
+	status.External = config.DestinationsOf(setup.Owners).Strings()
 	for _, t := range setup.Tenants {
 		if by.Admin || t.ID == by.Tenant {
 			status.Tenants = append(status.Tenants, c.showTenant(setup, t))

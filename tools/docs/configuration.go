@@ -63,6 +63,7 @@ var meanings = map[string]string{
 	"in_place.pods":            "A pattern for the files of [pods' network namespaces](../in-place.md#pods), such as `/run/netns/*`. Pods are left alone if it is unset.",
 	"in_place.pod_tenant":      "What names the tenant of a pod's unclaimed connections: `namespace`, `service-account` or `label:KEY`. If it is unset, their Unix user does.",
 	"in_place.pod_tenants":     "The tenant for each such name that is not a tenant's own. A service account is written `NAMESPACE/ACCOUNT`.",
+	"in_place.external":        "The servers with no agent whose connections this host schedules alone, such as `10.9.0.0/16:443`.",
 	"in_place.unclaimed_ports": "The TCP ports on which connections are scheduled even if no program claims them.",
 	"in_place.cgroups":         "The tenant of the unclaimed connections of each cgroup and those below it, by a path or pattern in cgroup v2. The longest wins, and goes before `users`.",
 	"in_place.users":           "The tenant of each Unix user's unclaimed connections, by the user's name or number. Here and in the other maps, a tenant may have an urgency, as in `etl:background`.",

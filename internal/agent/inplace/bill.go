@@ -23,6 +23,7 @@ type billing struct {
 	isOpen      bool                           // The kernel has been taken over.
 	hasNewBills bool
 	bookVersion uint64 // as of the last commit
+	external    []externalBill
 }
 
 // A keptBook is the kernel's copy of the book of usage.
@@ -30,6 +31,7 @@ type keptBook struct {
 	Cluster string
 	Host    coflow.Host
 	usage.Kept
+	External []externalBill `json:",omitempty"`
 }
 
 // bill must run when a claim's inbound flow finishes.
@@ -159,8 +161,11 @@ func (s *Service) commitBills() {
 	}
 	clear(b.due)
 	b.hasNewBills, b.bookVersion = false, book.Version()
-	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep()}) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep(), b.external}) // Strings and numbers cannot fail.
 	s.kernel.CommitBills(text)
+	if s.external != nil {
+		s.external.settleBills()
+	}
 }
 
 // restoreBook follows the core's reading of the disk, whose book may be older.
@@ -170,5 +175,6 @@ func (s *Service) restoreBook() {
 	if json.Unmarshal(s.kernel.Book(), &kept) == nil && kept.Cluster == s.node.Name && kept.Host == s.node.Self.Number {
 		s.locked.Core().RestoreUsage(clock.Now(), kept.Kept)
 		s.locked.Core().Book().DoubtEarlierAgent(kept.DoubtsEarlier)
+		s.billing.external = kept.External
 	}
 }

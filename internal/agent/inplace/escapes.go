@@ -13,6 +13,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -49,6 +50,8 @@ type Diagnosis struct {
 	Faults  []string `json:"faults,omitempty"`  // These would let a connection escape now.
 	Relayed int      `json:"relayed,omitempty"` // as in Stats
 	Traffic Traffic  `json:"traffic,omitzero"`
+	// External are the servers with no agent whose connections are scheduled.
+	External config.Destinations `json:"external,omitempty"`
 	// Overtaken tells of the last time that another tool's program was found in front of the agent's.
 	Overtaken   string    `json:"overtaken,omitempty"`
 	OvertakenAt time.Time `json:"overtaken_at,omitzero"`
@@ -66,7 +69,7 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 		d, hosts = s.diagnosis, s.hosts
 		d.Relayed, d.Traffic = s.countRelayed(), s.stats.Traffic
 		d.Escapes, d.Faults = slices.Clone(d.Escapes), slices.Clone(d.Faults)
-		for _, fault := range []string{s.podFault, s.kubernetesFault} {
+		for _, fault := range []string{s.podFault, s.kubernetesFault, s.externalFault} {
 			if fault != "" {
 				d.Faults = append(d.Faults, fault)
 			}
@@ -75,6 +78,11 @@ func (s *Service) Diagnose(ctx context.Context) (d Diagnosis) {
 	for _, address := range slices.SortedFunc(maps.Keys(hosts), netip.Addr.Compare) {
 		if err := s.kernel.CheckRoute(address); err != nil {
 			d.Faults = append(d.Faults, fmt.Sprintf("a connection to %v cannot be scheduled, because %v", address, err))
+		}
+	}
+	for _, server := range d.External {
+		if err := s.kernel.CheckRoute(server.Prefix.Addr()); err != nil && !server.Prefix.Addr().IsUnspecified() {
+			d.Faults = append(d.Faults, fmt.Sprintf("a connection to %v cannot be scheduled, because %v", server, err))
 		}
 	}
 	return d
@@ -88,7 +96,7 @@ func (s *Service) Fault() string {
 	case s.unavailable != nil:
 		return s.unavailable.Error()
 	}
-	return cmp.Or(strings.Join(s.diagnosis.Faults, "; "), s.podFault)
+	return cmp.Or(strings.Join(s.diagnosis.Faults, "; "), s.podFault, s.externalFault)
 }
 
 // followInterfaces logs each new kind of failure once.
@@ -122,7 +130,7 @@ func (s *Service) followInterfaces() {
 // watchMisses keeps the hosts' addresses up to date, and attends to the connections that the kernel has not intercepted.
 func (s *Service) watchMisses(ctx context.Context) {
 	<-s.running
-	if s.kernel.IsFresh() {
+	if s.kernel.IsFresh() && len(s.node.InPlace.UnclaimedPorts) > 0 {
 		s.interceptOlder()
 	}
 	for clock.Pause(ctx, missPeriod) {

@@ -60,6 +60,9 @@ func (s *Service) renewHeartbeat() {
 	if expired := s.kernel.Heartbeat(s.renewedAt+heartbeat, s.floor, unheld, len(s.byNumber)); expired < clock.Now() {
 		s.fundFloor()
 	}
+	if s.external != nil {
+		s.external.renewHeartbeat(unheld)
+	}
 }
 
 func (s *Service) fundFloor() {

@@ -41,6 +41,24 @@ func (c *connection) inject(n injection) {
 
 // Stepped implements agent.InPlace.
 func (s *Service) Stepped() (afterUnlock func()) {
+	inject := s.takeInjections()
+	if s.external == nil {
+		return inject
+	}
+	serve := s.external.deal()
+	switch {
+	case serve == nil:
+		return inject
+	case inject == nil:
+		return serve
+	}
+	return func() {
+		inject()
+		serve()
+	}
+}
+
+func (s *Service) takeInjections() (deliverAll func()) {
 	q := &s.injector
 	if len(q.queue) == 0 {
 		return nil

@@ -32,6 +32,7 @@
 //	locate.go                          the addresses of the cluster's hosts
 //	pods.go                            other network namespaces, and the hosts of servers in them
 //	podowners.go                       what Kubernetes says of whose a pod is
+//	externallist.go, externalflows.go  connections whose far end has no agent
 //	escapes.go                         connections that run unscheduled
 //	unscheduled.go                     how much of the host's traffic is not scheduled
 //	probe.go                           the server for other hosts' doctors
@@ -124,6 +125,8 @@ type Service struct {
 	lacksClock      atomic.Bool
 	kubernetesFault string
 	podFault        string // This is why some pod lacks the programs.
+	external        *externalFlows
+	externalFault   string
 
 	running  chan struct{} // The channel is closed once the agent may grant.
 	adopted  chan struct{}
@@ -288,11 +291,17 @@ func (s *Service) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	intercepts := len(s.node.InPlace.UnclaimedPorts) > 0
-	if intercepts {
+	followOwners := sync.OnceFunc(func() {
 		s.locateHosts(ctx)
 		s.followPolicy()
 		helpers.Go(func() { s.watchMisses(ctx) })
 		helpers.Go(func() { s.followCgroups(ctx) })
+		if s.node.InPlace.PodTenant != "" {
+			helpers.Go(func() { s.followKubernetes(ctx) })
+		}
+	})
+	if intercepts {
+		followOwners()
 	}
 	helpers.Go(func() {
 		for clock.Pause(ctx, followPeriod) {
@@ -303,21 +312,19 @@ func (s *Service) Run(ctx context.Context) {
 	if s.node.InPlace.Pods != "" {
 		helpers.Go(func() { s.followPods(ctx) })
 	}
-	if intercepts && s.node.InPlace.PodTenant != "" {
-		helpers.Go(func() { s.followKubernetes(ctx) })
-	}
 	s.agent.WithLock(s.sweep)
 	close(s.running)
 	defer s.kernel.StopWaiting()
 	helpers.Go(func() { s.serveProbes(ctx) })
 	helpers.Go(s.listen)
+	helpers.Go(func() { s.followExternal(ctx, followOwners) })
 	helpers.Go(func() { s.knockAtHosts(ctx) })
 	helpers.Go(func() { s.restartBBR(ctx) })
 	for clock.Pause(ctx, sweepPeriod) {
 		idle := false
 		s.agent.WithLock(func() {
 			s.sweep()
-			idle = len(s.byNumber) == 0 && s.kept.isEmpty() && !intercepts
+			idle = len(s.byNumber) == 0 && s.kept.isEmpty() && !intercepts && s.external == nil
 		})
 		if idle {
 			select {
@@ -467,7 +474,8 @@ type Stats struct {
 	AtFloor       int    // So many connections lack their other agent.
 	Relayed       int    // So many connections' signals go through the agents.
 	KernelGranted coflow.Bytes
-	Escaped       uint64 // So many have run on unscheduled, although they were claimed or on a listed port.
+	ExternalBytes coflow.Bytes // So many have been billed for connections with servers that have no agent.
+	Escaped       uint64       // So many have run on unscheduled, although they were claimed or on a listed port.
 	Traffic       Traffic
 }
 

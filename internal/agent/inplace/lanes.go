@@ -173,6 +173,9 @@ func (s *Service) Collect() {
 	if s.billing.isOpen {
 		defer s.commitBills()
 	}
+	if s.external != nil {
+		s.external.collect()
+	}
 	if s.wheel.sweep == 0 || len(s.byNumber) == 0 && s.kept.isEmpty() && !s.kernel.HasRung() {
 		return
 	}

@@ -145,7 +145,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 			} else if i < len(entries) {
 				own = append(own, address.Unmap())
 			}
-			if port != 0 && s.node.InPlace.UnclaimedPorts.Contains(uint16(port)) {
+			if port != 0 && (i >= len(entries) || s.node.InPlace.UnclaimedPorts.Contains(uint16(port))) { // No coordinator is external.
 				exempt = append(exempt, netip.AddrPortFrom(address.Unmap(), uint16(port)))
 			}
 		}

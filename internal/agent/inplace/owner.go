@@ -73,13 +73,16 @@ func (s *Service) followPolicy() {
 	clock.Wake(s.owners.cgroups.outdated)
 }
 
-// owner goes by the first rule that fits.
 func (c *connection) owner() owner {
-	o := &c.service.owners
-	if pod, known := o.pods[c.Local.Addr()]; c.goesByPod() && known {
+	return c.service.owners.of(c.Pod != nil, c.Local.Addr(), c.Cgroup(), c.User())
+}
+
+// of finds a socket's owner by the first rule that fits.
+func (o *owners) of(inPod bool, local netip.Addr, cgroup uint64, user uint32) owner {
+	if pod, known := o.pods[local]; o.goesByPod(inPod) && known {
 		return ownerOfPod(pod, o.rules)
-	} else if c.goesByPod() {
+	} else if o.goesByPod(inPod) {
 		return owner{Tenant: o.rules.DefaultTenant, Application: "unknown pods"}
 	}
-	return cmp.Or(o.cgroups.of(c.Cgroup()), o.users[c.User()], owner{Tenant: o.rules.DefaultTenant, Application: fmt.Sprint("user ", c.User())})
+	return cmp.Or(o.cgroups.of(cgroup), o.users[user], owner{Tenant: o.rules.DefaultTenant, Application: fmt.Sprint("user ", user)})
 }

@@ -32,12 +32,16 @@ func ownerOfPod(pod kube.Pod, rules config.InPlace) owner {
 }
 
 // goesByPod reports whether only Kubernetes can say whose the connection is. A pod chooses its Unix users itself.
-func (c *connection) goesByPod() bool { return c.Pod != nil && c.service.node.InPlace.PodTenant != "" }
+func (o *owners) goesByPod(inPod bool) bool { return inPod && o.rules.PodTenant != "" }
 
 // isOfUnknownPod holds for a pod that has just begun or ended, and for all while a new agent cannot reach Kubernetes.
 func (c *connection) isOfUnknownPod() bool {
-	_, known := c.service.owners.pods[c.Local.Addr()]
-	return c.goesByPod() && !known
+	return c.service.owners.isUnknownPod(c.Pod != nil, c.Local.Addr())
+}
+
+func (o *owners) isUnknownPod(inPod bool, local netip.Addr) bool {
+	_, known := o.pods[local]
+	return o.goesByPod(inPod) && !known
 }
 
 // followKubernetes keeps the owners of the node's pods up to date. While the API does not answer, the last ones stand.

@@ -88,6 +88,9 @@ func (s *Service) sweep() {
 		c.visit()
 	}
 	s.fundFloor()
+	if x := s.external; x != nil && s.locked.Now()-x.reviewedAt >= accountPeriod {
+		x.review()
+	}
 }
 
 func (c *connection) visit() {

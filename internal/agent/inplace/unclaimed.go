@@ -133,9 +133,12 @@ func (s *Service) releases(peer coflow.Host) bool {
 	return s.locked.IsReleased(peer) || s.locked.IsReleased(s.node.Self.Number)
 }
 
-// inferMembership gives a connection to the default tenant if its owner's is not known.
 func (c *connection) inferMembership() membership {
-	s, o := c.service, c.owner()
+	return c.service.membershipOf(c.owner(), c.service.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String())
+}
+
+// membershipOf gives a connection to the default tenant if its owner's is not known.
+func (s *Service) membershipOf(o owner, ports string) membership {
 	name, urgency, _ := config.CutUrgency(o.Tenant) // The configuration has checked all that have one.
 	tenant, known := s.locked.Tenant(name)
 	if !known {
@@ -146,7 +149,6 @@ func (c *connection) inferMembership() membership {
 		tenant = noTenant
 	}
 	application := strings.ToValidUTF8(o.Application[max(len(o.Application)-coflow.MaxApplication, 0):], "")
-	ports := s.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String()
 	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight, Urgency: urgency}
 }
 

@@ -1,7 +1,7 @@
 // Package declared turns a policy file into the one change that makes a setup agree with it, and a setup back into such a file.
 //
 // A tenant or a rack that the file lists gets exactly what it says. A setting that it leaves out stays as it is. So does a tenant, a
-// rack or an owner that it leaves out, unless the caller prunes those. Invariant: a setup's own Export changes nothing in it.
+// rack, an owner or an external server that it leaves out, unless the caller prunes those. Invariant: a setup's own Export changes nothing in it.
 package declared
 
 import (
@@ -26,6 +26,7 @@ import (
 func Export(s *registry.Setup) config.PolicyFile {
 	l := s.Limits
 	p := config.PolicyFile{
+		External: config.DestinationsOf(s.Owners),
 		Settings: config.SettingsOf(s.Settings),
 		Limits: config.PolicyLimits{
 			Active: l.Active, TenantActive: l.TenantActive, TenantQueued: l.TenantQueued, Retained: l.Retained,
@@ -81,7 +82,7 @@ func (r Request) Apply(old *registry.Setup, change *registry.Configure) ([]strin
 	if err := e.file.Decode(r.Text); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{e.setSettings, e.setTenants, e.checkFit, e.setRacks, e.setOwners} {
+	for _, step := range []func() error{e.setSettings, e.setTenants, e.checkFit, e.setRacks, e.setOwners, e.setExternal} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -243,6 +244,19 @@ func (e *edit) setOwners() error {
 		return e.errorAt(fmt.Errorf("there would be %d, and may be %d: use patterns of cgroups, or the pods' labels", len(rules), maxOwners), "owners")
 	}
 	e.change.Owners = &rules
+	return nil
+}
+
+// setExternal follows setOwners, since both are kept as rules.
+func (e *edit) setExternal() error {
+	all := e.file.External.With(nil)
+	if !e.Prune {
+		all = all.With(config.DestinationsOf(e.old.Owners))
+	}
+	if err := all.Check(); err != nil {
+		return e.errorAt(err, "external")
+	}
+	*e.change.Owners = append(*e.change.Owners, all.Rules()...)
 	return nil
 }
 

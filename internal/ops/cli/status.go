@@ -14,6 +14,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -57,6 +58,9 @@ func showStatus(w io.Writer, s *apiv1.GetStatusResponse) {
 		t.row("version", describeVersions(s))
 		if s.HostsObserving > 0 {
 			t.row("observing", fmt.Sprintf("%d of %d hosts, on which %s are suspended", s.HostsObserving, s.HostsKnown, strings.Join(coflow.NeedEnforcement, ", ")))
+		}
+		if len(s.External) > 0 {
+			t.row("external", config.FirstFew(s.External))
 		}
 		t.row("coflows", fmt.Sprintf("%d active, %d queued, %d lately ended", s.Coflows.GetActive(), s.Coflows.GetQueued(), s.Coflows.GetEnded()))
 		t.flush()

@@ -66,5 +66,6 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"in_place.cgroups", &c.InPlace.Cgroups},
 		{"in_place.users", &c.InPlace.Users},
 		{"in_place.default_tenant", &c.InPlace.DefaultTenant},
+		{"in_place.external", &c.InPlace.External},
 	}
 }

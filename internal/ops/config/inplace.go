@@ -53,6 +53,12 @@ type InPlace struct {
 	Cgroups        map[string]string `toml:"cgroups,omitempty"`
 	Users          map[string]string `toml:"users,omitempty"`
 	DefaultTenant  string            `toml:"default_tenant,omitempty"`
+
+	// A connection with one of these servers, which have no agent, is scheduled by this host's alone, and belongs to a tenant by
+	// the same rules. Beside one team's reads from an object store, another's queries then took a quarter of the time. It is off
+	// because only the operator knows the addresses. List every store that jobs read or write much of. See
+	// journal/decisions/hosts-with-no-agent.md.
+	External Destinations `toml:"external,omitempty"`
 }
 
 // PinsOf is where one host's agent pins its programs. Several agents may share a machine.
@@ -92,6 +98,9 @@ func (p InPlace) check(tunnelPorts Ports) error {
 			}
 		}
 	}
+	if err := p.External.Check(); err != nil {
+		return fmt.Errorf("external: %w", err)
+	}
 	_, badPattern := filepath.Match(p.Pods, "")
 	switch catches := len(p.UnclaimedPorts) > 0; {
 	case p.Pods != "" && (badPattern != nil || !filepath.IsAbs(p.Pods)):
@@ -104,7 +113,9 @@ func (p InPlace) check(tunnelPorts Ports) error {
 		return errors.New("pods needs interfaces, for the host's own connections")
 	case catches && p.DefaultTenant == "":
 		return errors.New("unclaimed_ports needs a default_tenant, for the users that map to none")
-	case len(p.Interfaces) > 0 && len(tunnelPorts) == 0 && !catches:
+	case len(p.External) > 0 && p.DefaultTenant == "":
+		return errors.New("external needs a default_tenant, for the users that map to none")
+	case len(p.Interfaces) > 0 && len(tunnelPorts) == 0 && !catches && len(p.External) == 0:
 		return errors.New("no connection could be scheduled: list the servers' ports in tunnel_ports or unclaimed_ports")
 	}
 	return nil

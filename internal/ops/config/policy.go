@@ -21,6 +21,7 @@ import (
 
 // A PolicyFile is a cluster's policy in the file's form.
 type PolicyFile struct {
+	External Destinations            `toml:"external,omitempty"` // These add to each agent's InPlace.External.
 	Settings Settings                `toml:"settings"`
 	Limits   PolicyLimits            `toml:"limits"`
 	Tenants  map[string]PolicyTenant `toml:"tenants,omitempty"`
@@ -95,11 +96,34 @@ func (o PolicyOwners) Rules() (rules []coflow.OwnerRule) {
 	return rules
 }
 
-// WithOwners returns the agent's own keys, with a policy's rules in their maps.
+// externalKind is that of the rules which carry a policy's External to the agents. Their names are destinations, and they have no owner.
+const externalKind = "external"
+
+// Rules returns the set as a policy keeps it.
+func (all Destinations) Rules() (rules []coflow.OwnerRule) {
+	for _, d := range all {
+		rules = append(rules, coflow.OwnerRule{Kind: externalKind, Name: d.String()})
+	}
+	return rules
+}
+
+// DestinationsOf is the inverse of Destinations.Rules.
+func DestinationsOf(rules []coflow.OwnerRule) (all Destinations) {
+	for _, r := range rules {
+		var d Destination
+		if r.Kind == externalKind && d.UnmarshalText([]byte(r.Name)) == nil {
+			all = append(all, d)
+		}
+	}
+	return all
+}
+
+// WithOwners returns the agent's own keys, with a policy's rules in their maps and lists.
 func (p InPlace) WithOwners(rules []coflow.OwnerRule) InPlace {
 	own := PolicyOwners{Users: p.Users, Cgroups: p.Cgroups, Pods: p.PodTenants}
 	all := PolicyOwnersOf(append(own.Rules(), rules...))
 	p.Users, p.Cgroups, p.PodTenants = all.Users, all.Cgroups, all.Pods
+	p.External = p.External.With(DestinationsOf(rules))
 	return p
 }
 

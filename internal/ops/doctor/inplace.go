@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -43,6 +44,9 @@ func (e *examination) inPlace(ctx context.Context) {
 	peers := slices.DeleteFunc(slices.Clone(e.status.GetHosts()), func(h *apiv1.Host) bool { return h.Name == e.Host || !h.Live || h.Draining })
 	escapes := explainEscapes(state.Diagnosis, time.Now())
 	defer e.judgeTraffic(state.Diagnosis.Traffic)
+	if err == nil {
+		defer e.judgeExternal(state.Diagnosis.External)
+	}
 	switch {
 	case err != nil:
 		e.addFinding(check, Failed, "the agent's API does not answer: %v", err)
@@ -85,10 +89,25 @@ func (e *examination) judgeTraffic(t inplace.Traffic) {
 	}
 	found := fmt.Sprintf("%.0f%% of this host's traffic in the last minute, or %.0f%% of its ports' capacity", 100*t.UnscheduledPart(), 100*t.Unscheduled/t.Capacity)
 	if t.UnscheduledPart() > largePart && t.Unscheduled > noticeableLoad*t.Capacity {
-		e.addFinding(check, Warning, "%s: it delays every coflow, so add its ports to in_place.unclaimed_ports, and set in_place.pods if it is containers'", found)
+		e.addFinding(check, Warning, "%s: it delays every coflow, so add its ports to in_place.unclaimed_ports, or its servers to external if they have no agent, and set in_place.pods if it is containers'", found)
 		return
 	}
 	e.addFinding(check, OK, "%s", found)
+}
+
+// judgeExternal takes what the host's kernel holds. Its faults and escapes belong to the check of the same programs' other work.
+func (e *examination) judgeExternal(held config.Destinations) {
+	const check = "external servers"
+	missing := slices.DeleteFunc(slices.Clone(e.status.GetExternal()), func(text string) bool { return slices.Contains(held.Strings(), text) })
+	switch {
+	case len(missing) > 0:
+		e.addFinding(check, Warning, "the policy lists %s, and this host does not schedule that: it needs in_place.interfaces, and an agent of this release", config.FirstFew(missing))
+	case len(held) == 0:
+	case e.Config != nil && len(e.Config.InPlace.Interfaces) > 0 && e.Config.InPlace.DefaultTenant == "":
+		e.addFinding(check, Warning, "users that map to no tenant have no share and no bill for %v: set in_place.default_tenant", held)
+	default:
+		e.addFinding(check, OK, "this host alone schedules its connections with %v", held)
+	}
 }
 
 // explainEscapes says why connections would run unscheduled now, and why some have done so lately.

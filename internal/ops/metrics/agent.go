@@ -138,6 +138,7 @@ func (s scrape) tunnels(t tunnel.Stats) {
 	s.gauge("in_place_connections_relayed", "Connections in place whose asks and credit go through the agents, because the path removes the kernels' own. They are slower.", float64(t.InPlace.Relayed))
 	s.counter("in_place_kernel_granted_bytes_total", "Bytes that the kernel has granted on either port, without waiting for the agent.", float64(t.InPlace.KernelGranted))
 	s.counter("in_place_unclaimed_total", "Times that a connection from this host has been scheduled with no claim.", float64(t.InPlace.Unclaimed))
+	s.counter("in_place_external_bytes_total", "Bytes that this host has scheduled to and from servers that have no agent.", float64(t.InPlace.ExternalBytes))
 	s.counter("in_place_early_answers_total", "Claims that were answered without waiting for the other host's agent.", float64(t.InPlace.Promised))
 	s.counter("in_place_sweeps_total", "Times that the agent has polled the connections in place that were due.", float64(t.InPlace.Sweeps))
 	s.counter("in_place_sweep_visits_total", "Connections that those sweeps have looked at. Only the kernel grants meanwhile.", float64(t.InPlace.Visits))

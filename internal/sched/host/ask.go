@@ -263,6 +263,12 @@ func (s *sendScheduler) sendFrames(now coflow.Time) coflow.Time {
 	g := s.gate
 	s.askForCredit(now)
 	for f := g.First(gate.NeedGrant); f != nil; f = g.First(gate.NeedGrant) {
+		if e, isExternal := f.Owner.(*External); isExternal {
+			if opens := e.serve(now); opens > now {
+				return opens
+			}
+			continue
+		}
 		out := f.Owner.(*Outbound)
 		if out.lane != nil {
 			if opens := s.sendOnLane(now, out); opens > now {

@@ -32,7 +32,7 @@ func (k *busyClock) leadIn(now coflow.Time, f *flow) time.Duration {
 
 // follow is called when a flow's backlog has begun or ended.
 func (k *busyClock) follow(now coflow.Time, f *flow, observing bool) {
-	if k.flows == 0 && observing {
+	if k.flows == 0 && observing && !f.isExternal {
 		k.total += k.leadIn(now, f)
 	}
 	k.total, k.since = k.read(now), now

@@ -40,6 +40,8 @@
 //	Kernel           the room that is lent to the kernel between steps, and its floor (kernel.go)
 //	reporter         what goes into a report (report.go, rows.go, finalcounts.go)
 //
+//	Externals        flows whose far end has no agent (external.go)
+//
 //	Sender           outbound flows and their phases (send.go), and their small messages (notice.go)
 //	aborts           telling receivers of flows that were given up (abort.go)
 //	doubter          holding back the flows of a coflow that may have ended (doubt.go)

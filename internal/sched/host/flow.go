@@ -35,6 +35,8 @@ type flow struct {
 	ended  bool // the shell has had its last call about the flow
 	isLate bool // it is a retry, or began after its coflow's end; see bills.go
 
+	isExternal bool // it has no peer; see external.go
+
 	offset coflow.Bytes // of the next byte to send or receive
 	ready  coflow.Bytes // the sender has the bytes below this offset
 	want   coflow.Bytes // the sender asks for credit up to this offset

@@ -99,6 +99,7 @@ type Host struct {
 	Sender      *Sender
 	Receiver    *Receiver
 	Kernel      *Kernel
+	Externals   *Externals
 	Connections *Connections
 	Acks        *Acks
 	Counts      *Counts
@@ -149,6 +150,7 @@ func New(now coflow.Time, c Config, s Shell) *Host {
 	h.Sender = newSender(s, sides[coflow.Egress], h.net, lanes)
 	h.Receiver = newReceiver(s, sides[coflow.Ingress], h.net, lanes, &h.usage, &h.extremes)
 	h.Kernel = &Kernel{book: lanes, egress: &h.Sender.sched, ingress: &h.Receiver.sched, terms: h.terms}
+	h.Externals = &Externals{ports: h.Kernel.lanePorts(), coflows: h.Coflows}
 	return h
 }
 
@@ -217,6 +219,7 @@ func (h *Host) review(now coflow.Time) {
 	h.net.paths.Uplink.BeginReview(now)
 	h.Sender.review(now)
 	h.Receiver.review(now)
+	h.Externals.review(now)
 	h.Acks.reviewFormerRetries(now, h.Receiver.writeOffRetry)
 	h.reporter.forgetSavedCounts()
 	if h.terms.Rules().Promises() {
@@ -239,8 +242,8 @@ func (h *Host) review(now coflow.Time) {
 
 // advertiseBoth has each gate make reservations, and tells the flows' other ends of them.
 func (h *Host) advertiseBoth(now coflow.Time, reserve func(*gate.Gate, coflow.Time) []*gate.Flow) {
-	for _, f := range reserve(h.gates[coflow.Egress], now) {
+	for _, f := range matchExternals(now, reserve(h.gates[coflow.Egress], now)) {
 		h.Sender.sched.advertise(now, f.Owner.(*Outbound))
 	}
-	h.Receiver.sched.advertiseAll(now, reserve(h.gates[coflow.Ingress], now))
+	h.Receiver.sched.advertiseAll(now, matchExternals(now, reserve(h.gates[coflow.Ingress], now)))
 }

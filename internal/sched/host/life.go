@@ -22,6 +22,7 @@ func (h *Host) EnterLife(now coflow.Time, life coflow.Life) (forgot bool) {
 	if !forgot {
 		return false
 	}
+	h.Externals.closeAll(now)
 	for _, c := range h.Coflows.all {
 		c.state = coflow.Forgotten
 		h.failFlows(now, c, ErrOtherLife, func(*flow) bool { return true })

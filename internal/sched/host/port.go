@@ -64,7 +64,9 @@ func (p *hostPort) leave(now coflow.Time, f *flow) {
 // setBacklogged tells the gate whether a flow has a claim to the slice, and in what health.
 func (p *hostPort) setBacklogged(now coflow.Time, f *flow, backlogged bool) {
 	grade := gate.Absent
-	if backlogged && f.readerState == reading {
+	if backlogged && f.isExternal {
+		grade = gate.Healthy
+	} else if backlogged && f.readerState == reading {
 		grade = f.peer.Health(now)
 		if f.napping { // It may count as backlogged in a nap or not, so it keeps what share it can, and lessens no other's.
 			grade = min(grade, p.gate.Harmless())

@@ -133,8 +133,8 @@ func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
 	urgent := false
 	var first *Inbound
 	for _, f := range c.ports[coflow.Ingress].gated.Flows() {
-		in := f.Owner.(*Inbound)
-		if !in.backlogged() || in.readerState == resting {
+		in, hasSender := f.Owner.(*Inbound)
+		if !hasSender || !in.backlogged() || in.readerState == resting {
 			continue
 		}
 		waiting++

@@ -603,7 +603,7 @@ func (r *Receiver) Readers(id coflow.ID) iter.Seq[*Inbound] {
 	return func(yield func(*Inbound) bool) {
 		if c := r.coflows.byID[id]; c != nil {
 			for _, f := range c.ports[coflow.Ingress].gated.Flows() {
-				if !yield(f.Owner.(*Inbound)) {
+				if in, hasReader := f.Owner.(*Inbound); hasReader && !yield(in) {
 					return
 				}
 			}

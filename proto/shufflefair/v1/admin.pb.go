@@ -1071,8 +1071,10 @@ type GetStatusResponse struct {
 	// The cluster's protocol, in which the members store their state.
 	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// How many live hosts run each version.
-	HostVersions  map[string]uint32 `protobuf:"bytes,19,rep,name=host_versions,json=hostVersions,proto3" json:"host_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Racks         []*Rack           `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
+	HostVersions map[string]uint32 `protobuf:"bytes,19,rep,name=host_versions,json=hostVersions,proto3" json:"host_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Racks        []*Rack           `protobuf:"bytes,20,rep,name=racks,proto3" json:"racks,omitempty"`
+	// The servers with no agent that the policy lists. An agent's own file may list more.
+	External      []string `protobuf:"bytes,30,rep,name=external,proto3" json:"external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1245,13 @@ func (x *GetStatusResponse) GetHostVersions() map[string]uint32 {
 func (x *GetStatusResponse) GetRacks() []*Rack {
 	if x != nil {
 		return x.Racks
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetExternal() []string {
+	if x != nil {
+		return x.External
 	}
 	return nil
 }
@@ -3586,7 +3595,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\tprotocols\x18\v \x01(\tR\tprotocols\x12#\n" +
 	"\rformed_before\x18\f \x01(\bR\fformedBefore\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\x84\a\n" +
+	"\x05hosts\x18\x01 \x01(\bR\x05hosts\"\xa0\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -3610,7 +3619,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0fhosts_observing\x18\x11 \x01(\rR\x0ehostsObserving\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12X\n" +
 	"\rhost_versions\x18\x13 \x03(\v23.shufflefair.v1.GetStatusResponse.HostVersionsEntryR\fhostVersions\x12*\n" +
-	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\x1a?\n" +
+	"\x05racks\x18\x14 \x03(\v2\x14.shufflefair.v1.RackR\x05racks\x12\x1a\n" +
+	"\bexternal\x18\x1e \x03(\tR\bexternal\x1a?\n" +
 	"\x11HostVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x16\n" +

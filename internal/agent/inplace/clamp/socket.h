@@ -24,17 +24,6 @@ static __always_inline bool is_handshaking(struct __sk_buff *skb, struct tuple *
 	return state == BPF_TCP_NEW_SYN_RECV;
 }
 
-// find_socket returns a socket with just those addresses, which the caller must release.
-static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
-{
-	struct bpf_sock *sk = look_up_socket(skb, t, false);
-	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
-		bpf_sk_release(sk);
-		return NULL;
-	}
-	return sk;
-}
-
 static __always_inline bool is_shut_for_writing(__u32 state)
 {
 	return 1 << state & (1 << BPF_TCP_FIN_WAIT1 | 1 << BPF_TCP_FIN_WAIT2 | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);

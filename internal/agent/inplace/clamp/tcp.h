@@ -128,6 +128,17 @@ static __always_inline struct bpf_sock *look_up_socket(struct __sk_buff *skb, st
 	return sk;
 }
 
+// find_socket returns a socket with just those addresses, which the caller must release.
+static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struct tuple *t, bool connecting)
+{
+	struct bpf_sock *sk = look_up_socket(skb, t, false);
+	if (sk && (sk->state == BPF_TCP_LISTEN || (sk->state == BPF_TCP_SYN_SENT) != connecting)) {
+		bpf_sk_release(sk);
+		return NULL;
+	}
+	return sk;
+}
+
 static __always_inline __u64 namespace_of(struct tcp_sock *tp) { return ((struct sock *)tp)->__sk_common.skc_net.net->net_cookie; }
 
 static __always_inline __u64 cgroup_of(struct sock *sk)
