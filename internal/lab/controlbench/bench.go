@@ -156,7 +156,7 @@ func Run(ctx context.Context, o Options, progress io.Writer) (_ *Result, err err
 		return nil, err
 	}
 	part := Part{Options: o, Share: Share{Parts: 1}}
-	awaitBystander := startBystander(ctx, c.Admin, c.Config.Tenants[0].Name, origin, o.Duration)
+	awaitBystander := startBystander(ctx, c.Admin, c.Config.Tenants[0].Name, origin, o)
 	part.Window, err = watch(ctx, c.Admin, origin, o.Duration, func(r *reading) error { return r.readProcesses(c, workers) })
 	if err != nil {
 		return nil, err

@@ -28,12 +28,17 @@ type timedCall struct{ Due, Took time.Duration }
 // noteCall takes one that has just been answered.
 func (c *worker) noteCall(times *callTimes, due coflow.Time) {
 	now, origin := clock.Now(), coflow.Time(c.origin.Load())
-	switch {
-	case due < origin:
-	case now < origin+c.Duration:
-		times.InWindow.Add(now - due)
-	default:
-		c.note(func(*workerResult) { times.Later = append(times.Later, timedCall{due - origin, now - due}) })
+	if due >= origin {
+		c.note(func(*workerResult) { times.add(due-origin, now-origin, c.Duration) })
+	}
+}
+
+// add takes times from the opening of a window of some length.
+func (t *callTimes) add(due, answered, window time.Duration) {
+	if answered < window {
+		t.InWindow.Add(answered - due)
+	} else {
+		t.Later = append(t.Later, timedCall{due, answered - due})
 	}
 }
 

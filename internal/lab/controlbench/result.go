@@ -63,6 +63,8 @@ type Result struct {
 	RegisterP99BySecond []float64 `json:"register_p99_ms_by_second"` // by when the job was due
 
 	Bystander report.Summary `json:"bystander_register_ms,omitzero"` // registrations of a process that plays no load
+	// BystanderWaitMS is the longest of those in the faults. LongestWaitMS also has the time in which one process answers a new leader for 2,000 agents.
+	BystanderWaitMS float64 `json:"bystander_longest_wait_ms,omitempty"`
 
 	Elections uint64 `json:"elections"`
 
@@ -139,7 +141,10 @@ func newResult(o Options, w *window, workers []workerResult) *Result {
 		r.RegisterOutsideElections, r.CompleteOutsideElections = register, complete
 	}
 	if w.Bystander != nil {
-		r.Bystander = w.Bystander.Summary()
+		r.Bystander = w.Bystander.InWindow.Summary()
+		if len(w.Kills) > 0 {
+			r.BystanderWaitMS = report.MS(w.Bystander.longestLater())
+		}
 	}
 	r.ExpiredWhileLate, r.Withheld = sum.ExpiredWhileLate, sum.Withheld
 	r.StartLagMS = sum.LagAtStart.Summary().P99
@@ -242,7 +247,11 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(t, "failover\tevery agent had a new lease %s after the kill\n", report.Duration(r.FailoverMS))
 	}
 	if r.LongestWaitMS != 0 {
-		fmt.Fprintf(t, "longest wait\ta call took %s in the faults\n", report.Duration(r.LongestWaitMS))
+		fmt.Fprintf(t, "longest wait\ta call took %s in the faults", report.Duration(r.LongestWaitMS))
+		if r.BystanderWaitMS != 0 {
+			fmt.Fprintf(t, ", and a bystander's %s", report.Duration(r.BystanderWaitMS))
+		}
+		fmt.Fprintln(t)
 	}
 	if r.Withheld > 0 {
 		fmt.Fprintf(t, "withheld\t%d answers had no count\n", r.Withheld)

@@ -35,7 +35,7 @@ type window struct {
 	Plans    report.Histogram
 	Kills    []time.Duration // of leaders, since the window opened
 
-	Bystander *report.Histogram // nil unless the load shares the coordinators' machine
+	Bystander *callTimes // nil unless the load shares the coordinators' machine
 }
 
 // watch asks the leader for its status every second of the window, and has complete add to each reading.
