@@ -140,7 +140,7 @@ type openMark struct {
 
 // memory estimates what the watermarks take, in bytes. It leaves out those that are about to be folded.
 func (m *marks) memory() int {
-	return (len(m.open)-m.folding)*markSize + len(m.folded)*rangeSize + max(int(m.sinks.count)-1, 0)*sinkSize
+	return (len(m.open)-m.folding)*markSize + (len(m.folded)+len(m.newlyFolded))*rangeSize + max(int(m.sinks.count)-1, 0)*sinkSize
 }
 
 // raise reports whether a watermark, a sum or a subtotal was news.
@@ -210,7 +210,7 @@ func (m *marks) isFolded(flow coflow.FlowID) bool {
 // cluster nearly all watermarks are such, and they then need no map.
 func (m *marks) foldAtOnce(heard wire.Watermark) bool {
 	const mostRanges = 256 // Adding to a set moves the ranges that follow.
-	if heard.Bytes == 0 || heard.Subtotal != 0 || heard.Flow >= coflow.FirstTunnelFlow || len(m.newlyFolded) >= mostRanges {
+	if heard.Bytes == 0 || heard.Subtotal != 0 || len(m.newlyFolded) >= mostRanges {
 		return false
 	}
 	to := m.sinkOf(heard.Sink)
@@ -282,7 +282,7 @@ func (m *marks) save(to *Progress, store *[]SinkBytes) {
 }
 
 func (m *marks) restore(saved Progress) {
-	*m = marks{total: saved.marked(), folded: saved.Folded}
+	*m = marks{total: saved.marked(), folded: slices.Clone(saved.Folded)}
 	if len(saved.Marks) > 0 {
 		m.open = make(map[markKey]openMark, len(saved.Marks))
 	}
