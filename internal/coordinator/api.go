@@ -198,9 +198,20 @@ func (c evictable) Close() error {
 func (a *apiServer) serveRPC(s *http.Server, conn *tls.Conn, h http.Handler) {
 	ctx := connContext(h)
 	slot := ctx.Value(slotKey{}).(*connlimit.Slot)
+	var turns rpc.Turns // once the connection has a caller, which it then keeps
+	turnsNow := func() rpc.Turns {
+		if turns != nil {
+			return turns
+		}
+		caller := slot.Caller()
+		if caller != nil {
+			turns = a.turnsOf(caller)
+		}
+		return a.turnsOf(caller)
+	}
 	limits := rpc.Limits{
 		MaxFrame: apiv1.MaxRequest + maxHeaders, Claim: func() budget.Claim { return a.frames.Claim(slot.Caller()) }, HandlerAdmits: true,
-		Turns: func() rpc.Turns { return a.turnsOf(slot.Caller()) },
+		Turns: turnsNow,
 	}
 	if err := rpc.Serve(ctx, conn, a.fastPath(slot, conn.RemoteAddr().String()), s.Handler, limits); errors.Is(err, wire.ErrMalformed) {
 		a.limiter.Refuse("dropped a connection to the API", conn.RemoteAddr().String(), err)

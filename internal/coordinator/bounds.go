@@ -415,13 +415,19 @@ func writeOf(by registry.Caller, command registry.Command) activity {
 	return activity{writing, by}
 }
 
-// callers counts the activities in progress.
-type callers struct {
+// callers counts the activities in progress. Each call comes here four times or more, so tenants seldom share a lock.
+type callers [64]someCallers
+
+type someCallers struct {
 	mu     sync.Mutex
 	active map[activity]int
+	_      [48]byte // fills a line of the cache
 }
 
-func (c *callers) enter(a activity, bound int) (leave func(), entered bool) {
+func (all *callers) of(by registry.Caller) *someCallers { return &all[int(by.Tenant)%len(all)] }
+
+func (all *callers) enter(a activity, bound int) (leave func(), entered bool) {
+	c := all.of(a.by)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.active[a] >= bound {

@@ -81,6 +81,14 @@ func (c call) readAgain(done reply, look lookUp) {
 	})
 }
 
+// coflow looks one of the caller's up.
+func (c call) coflow(id coflow.ID) lookUp {
+	return func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
+		found, err := r.Get(c.by, id)
+		return found, nil, err
+	}
+}
+
 // write proposes a command. The proposal counts against maxWrites until the log has dealt with it, even if the caller
 // has given up.
 func (c call) write(command registry.Command, done reply) {
@@ -159,7 +167,10 @@ func (s coflowService) Register(ctx context.Context, request *apiv1.RegisterRequ
 
 func (c call) registered(found registry.Coflow, err error) (*apiv1.RegisterResponse, error) {
 	shown, err := c.term.showWithTicket(found, err)
-	return &apiv1.RegisterResponse{Coflow: shown, News: c.newsOf(found)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.RegisterResponse{Coflow: shown, News: c.newsOf(found)}, nil
 }
 
 func (c call) register(request *apiv1.RegisterRequest, done reply) (_ func()) {
@@ -501,17 +512,9 @@ func (c call) startWait(w *waiter, done reply) (abandon func()) {
 			done(found, err)
 			return
 		}
-		c.term.checks.after(func(err error) {
-			var found registry.Coflow
-			if err == nil {
-				c.term.state.read(func(r *registry.Registry) { found, err = r.Get(c.by, w.coflow) })
-			}
-			done(found, err)
-		})
+		c.readAgain(done, c.coflow(w.coflow))
 	}
-	var found registry.Coflow
-	var err error
-	c.term.state.read(func(r *registry.Registry) {
+	c.term.state.consult(func(r *registry.Registry) (found registry.Coflow, _ registry.Command, err error) {
 		found, _ = r.Get(c.by, w.coflow)
 		if w.isProvisional && found.State == coflow.Unknown {
 			found.State = coflow.Active
@@ -519,10 +522,12 @@ func (c call) startWait(w *waiter, done reply) (abandon func()) {
 		if !w.satisfied(found.State) {
 			err = c.term.waiters.add(w)
 		}
+		return found, nil, err
+	}, func(found registry.Coflow, _ registry.Command, err error) {
+		if err != nil || w.satisfied(found.State) {
+			w.done(found, err)
+		}
 	})
-	if err != nil || w.satisfied(found.State) {
-		w.done(found, err)
-	}
 	return abandon
 }
 

@@ -4,8 +4,8 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
-	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
 )
 
@@ -33,7 +33,7 @@ func (c *Coordinator) keepHeapToBudget() {
 	percent := usualGCPercent
 	var limit, inHugePages int
 	var region hugepages.Region
-	for clock.Pause(c.ctx, housekeepingPeriod) {
+	for c.awaitHeapReview() {
 		hosts := len(c.Setup().Hosts)
 		budget := baseHeap + heapPerHost*min(hosts, manyHosts) + heapPerFurtherHost*max(hosts-manyHosts, 0)
 		if hosts >= largeCluster && budget > 2*inHugePages {
@@ -56,6 +56,16 @@ func (c *Coordinator) keepHeapToBudget() {
 		}
 		region.Populate(min(heap+budget/16, live+live*percent/100)+besides, populateStep)
 	}
+}
+
+// awaitHeapReview ends at once when a term begins. With a follower's room, the new leader would collect just as every host reports in full.
+func (c *Coordinator) awaitHeapReview() bool {
+	select {
+	case <-c.current.Load().replaced:
+	case <-time.After(housekeepingPeriod):
+	case <-c.ctx.Done():
+	}
+	return c.ctx.Err() == nil
 }
 
 // measureMemory returns the live heap, the heap with its garbage and free pages, and what else counts towards the

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -99,3 +100,13 @@ func (c *Coordinator) TakeReport(r *wire.Report) { c.takeReports([]*wire.Report{
 
 // Directory returns what agents are told.
 func (c *Coordinator) Directory() wire.Directory { return c.directory() }
+
+// FastCalls returns how many of a tenant's calls the fast path has read and not answered. It takes no lock that StallPlanner holds.
+func (c *Coordinator) FastCalls(tenant string) int {
+	named, _ := c.Setup().TenantNamed(tenant)
+	by := registry.Caller{Tenant: named.ID}
+	some := c.api.callers.of(by)
+	some.mu.Lock()
+	defer some.mu.Unlock()
+	return some.active[activity{calling, by}]
+}

@@ -8,8 +8,8 @@ import (
 
 // keepAlive notes that the caller still needs one of its active coflows. It does not wait for the planner.
 func (c call) keepAlive(id coflow.ID) {
-	c.term.state.read(func(r *registry.Registry) {
-		if found, err := r.Get(c.by, id); err == nil && found.State == coflow.Active {
+	c.term.state.consult(c.coflow(id), func(found registry.Coflow, _ registry.Command, err error) {
+		if err == nil && found.State == coflow.Active {
 			c.term.keptAlive.Store(id, struct{}{})
 		}
 	})

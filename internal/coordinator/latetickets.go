@@ -7,7 +7,8 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 )
 
-// lateAfter is the age from which a ticket of this term is registered with its count. A younger one has nothing that a failover must keep.
+// lateAfter is the age from which a ticket is registered with its count. A younger one has nothing that a failover must keep, not even one
+// that has just happened. So it does not wait for the planner, which a new leader keeps busy with every host's full report.
 const lateAfter = 500 * time.Millisecond
 
 // A lateTicket is a provisional one that cannot be redeemed until the planner has been asked about it.

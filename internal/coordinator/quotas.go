@@ -63,31 +63,43 @@ func (c call) awaitNews(request *apiv1.LeaseQuotaRequest, done reply) (abandon f
 	tenant, err := c.tenant(c.term.Setup(), request.Tenant)
 	quota := registry.Coflow{ID: coflow.ID(request.Held), Tenant: tenant}
 	unchanged := c.term.turnover.Load().of(tenant)
-	news := c.term.news(tenant, quota.ID)
-	if err == nil && !news.Recalled {
-		c.term.quotaTurns.use(func(turns *registry.QuotaTurns) {
-			if turns.Hear(clock.Now(), quota.ID, request.Idle.AsDuration()) {
-				quota.ID = 0 // The news of no quota is a recall.
-			}
-		})
-	}
-	if err != nil || news.Recalled || quota.ID == 0 || news.Turnover != request.Turnover {
+	if err != nil {
 		done(quota, err)
 		return nil
 	}
 	// A ticket that has missed an agent's start leaves its coflow's count a lower bound.
 	waiting, abandon := context.WithTimeout(unchanged.ctx, min(request.Wait.AsDuration(), defaultWait))
-	context.AfterFunc(waiting, func() {
-		if c.term.ctx.Err() != nil { // Only the next leader will hear of a recall.
-			done(quota, replica.ErrNotLeader)
-			return
+	var news home.News
+	c.term.state.consult(func(r *registry.Registry) (_ registry.Coflow, _ registry.Command, _ error) {
+		news = r.News(arrivalNow(), tenant, quota.ID)
+		return
+	}, func(registry.Coflow, registry.Command, error) {
+		if !news.Recalled {
+			c.term.quotaTurns.use(func(turns *registry.QuotaTurns) {
+				if turns.Hear(clock.Now(), quota.ID, request.Idle.AsDuration()) {
+					quota.ID = 0 // The news of no quota is a recall.
+				}
+			})
 		}
-		if context.Cause(waiting) == errRecalled {
-			quota.ID = 0 // The news of no quota is a recall, even if other homes' releases have emptied the queue since.
+		if news.Recalled || quota.ID == 0 || news.Turnover != request.Turnover {
+			abandon()
+			done(quota, nil)
+		} else {
+			context.AfterFunc(waiting, func() { c.endPoll(context.Cause(waiting), quota, done) })
 		}
-		done(quota, nil)
 	})
 	return abandon
+}
+
+func (c call) endPoll(why error, quota registry.Coflow, done reply) {
+	if c.term.ctx.Err() != nil { // Only the next leader will hear of a recall.
+		done(quota, replica.ErrNotLeader)
+		return
+	}
+	if why == errRecalled {
+		quota.ID = 0 // The news of no quota is a recall, even if other homes' releases have emptied the queue since.
+	}
+	done(quota, nil)
 }
 
 func (c *Coordinator) polled(quota registry.Coflow, err error) (*apiv1.LeaseQuotaResponse, error) {

@@ -48,17 +48,16 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 		}
 		return registry.Coflow{}, registry.Redeem(reg), nil
 	}
-	isOfTerm := claims.Arrival >= c.term.firstArrival
-	if now := arrivalNow(); isOfTerm && now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) {
+	if claims.Arrival < c.term.firstArrival {
+		c.term.doubt(reg.ID)
+	}
+	if now := arrivalNow(); now < claims.Arrival.Add(lateAfter) && claims.Arrival < now.Add(lateAfter) {
 		c.readOrWrite(done, look)
 		return
 	}
 	proceed := func(service coflow.Bytes) {
 		reg.Service = service
 		c.readOrWrite(done, look)
-	}
-	if !isOfTerm {
-		c.term.doubt(reg.ID)
 	}
 	c.term.lateTickets.add(lateTicket{reg.ID, proceed}, c.term.askOfLateTickets)
 }
@@ -108,16 +107,35 @@ func redeemed[Request any, P interface {
 // afterRedemption starts a call about a coflow. A job's call can overtake the registration that its home makes, and then
 // waits for that. A seal waits only until it is on its way into the log.
 func (c call) afterRedemption(id coflow.ID, isSeal bool, done reply, start func() (abandon func())) (abandon func()) {
-	t := c.term
-	if !c.awaitsRedemption(id) || isSeal && t.isRedeeming(id) {
-		return start()
+	abandoned, abandon := context.WithCancel(context.Background())
+	var awaits bool
+	c.term.state.consult(func(r *registry.Registry) (_ registry.Coflow, _ registry.Command, _ error) {
+		awaits = c.awaitsRedemptionIn(r, id)
+		return
+	}, func(registry.Coflow, registry.Command, error) {
+		if awaits && !(isSeal && c.term.isRedeeming(id)) {
+			c.awaitRedemption(abandoned, id, isSeal, done, start)
+		} else {
+			abandonWith(abandoned, start())
+		}
+	})
+	return abandon
+}
+
+// abandonWith is for a step of a call that has started after the call returned. Its abandon may be nil.
+func abandonWith(abandoned context.Context, abandon func()) {
+	if abandon != nil {
+		context.AfterFunc(abandoned, abandon)
 	}
+}
+
+func (c call) awaitRedemption(abandoned context.Context, id coflow.ID, isSeal bool, done reply, start func() (abandon func())) {
+	t := c.term
 	leave, entered := t.api.callers.enter(activity{waiting, c.by}, c.maxWaits())
 	if !entered {
 		done(registry.Coflow{}, errTooManyWaits)
-		return nil
+		return
 	}
-	abandoned, abandon := context.WithCancel(context.Background())
 	w := &waiter{coflow: id, untilAdmitted: true, untilProposed: isSeal, maxDelay: redemptionPatience}
 	w.done = func(registry.Coflow, error) {
 		go func() {
@@ -126,9 +144,7 @@ func (c call) afterRedemption(id coflow.ID, isSeal bool, done reply, start func(
 			if !isSeal && abandoned.Err() == nil && t.ctx.Err() == nil && t.isRedeeming(id) { // The intake holds it back.
 				next = func() func() { return c.afterRedemption(id, isSeal, done, start) }
 			}
-			if abandon := next(); abandon != nil {
-				context.AfterFunc(abandoned, abandon)
-			}
+			abandonWith(abandoned, next())
 		}()
 	}
 	err := errRedeemed
@@ -140,18 +156,19 @@ func (c call) afterRedemption(id coflow.ID, isSeal bool, done reply, start func(
 	if err != nil {
 		w.done(registry.Coflow{}, err)
 	}
-	return abandon
 }
 
 var errRedeemed = errors.New("the ticket has just been redeemed")
 
 // awaitsRedemption reports whether the caller may have a provisional ticket with an ID that has no coflow yet.
 func (c call) awaitsRedemption(id coflow.ID) (awaits bool) {
-	c.term.state.read(func(r *registry.Registry) {
-		tenant, unredeemed := r.Unredeemed(id)
-		awaits = unredeemed && c.by.Owns(tenant)
-	})
+	c.term.state.read(func(r *registry.Registry) { awaits = c.awaitsRedemptionIn(r, id) })
 	return awaits
+}
+
+func (c call) awaitsRedemptionIn(r *registry.Registry, id coflow.ID) bool {
+	tenant, unredeemed := r.Unredeemed(id)
+	return unredeemed && c.by.Owns(tenant)
 }
 
 // adoptTickets registers the coflows whose flows are running, and whose homes and jobs have not been heard.

@@ -19,18 +19,14 @@ import (
 // other case, such as a repeat or a coflow with further callers, goes on inSteps.
 func (c call) sealToEnd(seal registry.Seal, waits bool, done reply, inSteps func() (abandon func())) (abandon func()) {
 	abandoned, abandon := context.WithCancel(context.Background())
-	goOn := func() {
-		if abandon := inSteps(); abandon != nil {
-			context.AfterFunc(abandoned, abandon)
-		}
-	}
+	goOn := func() { abandonWith(abandoned, inSteps()) }
 	redeeming := c.term.isRedeeming(seal.Coflow)
 	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		found, err := r.CheckSeal(seal)
 		if err == nil && !found.Sealed {
 			return found, seal, nil
 		}
-		if tenant, unredeemed := r.Unredeemed(seal.Coflow); redeeming && unredeemed && c.by.Owns(tenant) && errors.Is(err, registry.ErrNotFound) {
+		if redeeming && c.awaitsRedemptionIn(r, seal.Coflow) && errors.Is(err, registry.ErrNotFound) {
 			return found, seal, nil // The registration is ahead of the seal in the log.
 		}
 		return found, nil, err

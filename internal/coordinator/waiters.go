@@ -22,6 +22,7 @@ type waiter struct {
 
 	timeout *time.Timer
 	place   *list.Element // nil once the waiter has been taken out to be answered
+	ended   error         // why it was released, which may happen before it is added
 }
 
 // proposed is a state that only waiters hear of: the redemption of the coflow's ticket is on its way into the log.
@@ -48,6 +49,9 @@ func (all *waiters) add(w *waiter) error {
 	if all.closed {
 		return replica.ErrNotLeader
 	}
+	if w.ended != nil {
+		return w.ended
+	}
 	if all.byCoflow == nil {
 		all.byCoflow = map[coflow.ID]*list.List{}
 	}
@@ -69,6 +73,7 @@ func (all *waiters) has(id coflow.ID) bool {
 func (all *waiters) release(w *waiter, why error) {
 	all.mu.Lock()
 	waiting := w.place != nil
+	w.ended = why
 	if waiting {
 		all.remove(w)
 	}

@@ -287,7 +287,10 @@ func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed pl
 
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
 func (r *Registry) announce(c *record, inherited bool) {
-	progress := c.live.progress.Clone()
+	progress := c.live.progress
+	if !inherited {
+		progress = progress.Clone()
+	}
 	progress.Coflow = c.ID
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),

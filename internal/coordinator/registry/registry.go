@@ -40,8 +40,8 @@ type Command interface {
 	apply(r *Registry, now coflow.Time) (Coflow, error)
 }
 
-// An Observer hears what a planner needs to know, from inside Apply. It may keep what it is given, and must not
-// apply commands.
+// An Observer hears what a planner needs to know, from inside Apply. It may keep what it is given, and must neither
+// change the lists of a Progress nor apply commands.
 type Observer interface {
 	Configure(plan.Cluster)
 	Started(plan.Start)
@@ -120,6 +120,7 @@ func (r *Registry) Replay(o Observer) {
 		r.observer = noObserver{}
 		return
 	}
+	r.snapshots++ // Every call waits for a new leader to get this far, so the observer shares the lists of progress as a snapshot does.
 	o.Configure(r.cluster())
 	for _, s := range r.sortedStarts() {
 		o.Started(s)

@@ -421,3 +421,20 @@ func BenchmarkLifeInALargeCluster(b *testing.B) {
 		_, _ = r.Apply(0, End{{Coflow: id, State: coflow.Failed}})
 	}
 }
+
+func TestLaterCheckpointsLeaveWhatWasReplayedAsItIs(t *testing.T) {
+	r := newCurrentCluster(t)
+	mark := func(id coflow.ID, bytes coflow.Bytes) plan.Progress {
+		return plan.Progress{Coflow: id, Marks: []plan.Watermark{{Flow: 1, Bytes: bytes}}, Sinks: []plan.SinkBytes{{Sum: bytes}}}
+	}
+	active, ended := apply(t, r, 0, Register{Name: "active"}).ID, apply(t, r, 0, Register{Name: "ended"}).ID
+	apply(t, r, 0, Checkpoint{mark(active, 5), mark(ended, 5)})
+	apply(t, r, 0, Cancel{Coflow: ended})
+	replayed := observe(r)
+	apply(t, r, 0, Checkpoint{mark(active, 9), mark(ended, 9)})
+	for _, p := range []plan.Progress{replayed.active[active].Progress, replayed.unsettled[ended]} {
+		if p.Marks[0].Bytes != 5 || p.Sinks[0].Sum != 5 {
+			t.Errorf("the observer now has %+v", p)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
 func (r *Registry) announceUnsettled() {
 	for _, c := range slices.SortedFunc(maps.Values(r.unsettled), byID) {
 		ticket := coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant}
-		r.observer.Admit(plan.Admission{Ticket: ticket, Progress: c.live.progress.Clone(), Inherited: true, Ended: true})
+		r.observer.Admit(plan.Admission{Ticket: ticket, Progress: c.live.progress, Inherited: true, Ended: true})
 	}
 }
 

@@ -145,6 +145,7 @@ func release(claims []*budget.Claim) {
 func (w *frameWriter) write() {
 	defer w.releaseClaims()
 	var batch []byte
+	var deadline time.Time
 	var responses []func() wire.Call
 	for {
 		select {
@@ -170,7 +171,7 @@ func (w *frameWriter) write() {
 		}
 		clear(responses)
 		if len(batch) > 0 {
-			_ = w.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+			renew(&deadline, writeTimeout, w.conn.SetWriteDeadline)
 			if _, err := w.conn.Write(batch); err != nil {
 				w.fail(err)
 			}
@@ -180,6 +181,14 @@ func (w *frameWriter) write() {
 			batch = nil
 			responses = nil
 		}
+	}
+}
+
+// renew leaves a deadline at least limit ahead. It moves it only now and then, since each move takes the lock of a heap of timers.
+func renew(deadline *time.Time, limit time.Duration, set func(time.Time) error) {
+	if time.Until(*deadline) < limit {
+		*deadline = time.Now().Add(limit + limit/16)
+		_ = set(*deadline) // If the connection has broken, its next use says so.
 	}
 }
 

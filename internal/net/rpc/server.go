@@ -83,6 +83,7 @@ type server struct {
 	fastPath FastPath
 	handler  http.Handler
 	from     string
+	deadline time.Time // of the reader
 
 	mu    sync.Mutex
 	calls map[uint64]func() // the function that abandons each call, or nil
@@ -104,8 +105,7 @@ func Serve(ctx context.Context, conn net.Conn, fastPath FastPath, handler http.H
 
 // readFrame leaves a long frame in the socket until there is room for it, since a client may send most of one and stop.
 func (s *server) readFrame(frames *wire.FrameReader) error {
-	deadline := time.Now().Add(silenceLimit)
-	_ = s.conn.SetReadDeadline(deadline)
+	renew(&s.deadline, silenceLimit, s.conn.SetReadDeadline)
 	size, err := frames.Announced()
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (s *server) readFrame(frames *wire.FrameReader) error {
 	if size > shortFrame && size <= s.limits.MaxFrame {
 		claim := s.limits.Claim()
 		defer claim.Release()
-		ctx, cancel := context.WithDeadline(s.ctx, deadline)
+		ctx, cancel := context.WithDeadline(s.ctx, s.deadline)
 		defer cancel()
 		if err := claim.Await(ctx, size); err != nil {
 			return err
