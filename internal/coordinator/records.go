@@ -149,7 +149,7 @@ func (c call) findRecord(ctx context.Context, q history.Query) history.Page {
 		q.Owner = new(ownerOf(c.term.Setup(), c.by.Tenant))
 	}
 	return c.searchRecords(ctx, q.ID, func(ctx context.Context, own history.Unwritten) history.Page {
-		return c.term.records.First(ctx, q, own)
+		return c.term.records.All(ctx, q, 1, own)
 	})
 }
 

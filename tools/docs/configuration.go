@@ -54,7 +54,7 @@ var meanings = map[string]string{
 	"history":               "These say how each coordinator keeps [the records of ended coflows](../history.md). A change takes a restart.",
 	"history.dir":           "The directory, whose parent must exist. It is `history` in `paths.data` if unset. No two coordinators may share one.",
 	"history.keep_for":      "How long a record is kept, from 1 minute to 10 years. It is `168h` if unset.",
-	"history.max_megabytes": "The most that the records may take, from 2 to 100,000. It is 8,000 if unset, which holds some 20 million.",
+	"history.max_megabytes": "The most that the records may take, from 2 to 100,000. It is 8,000 if unset, which holds some 18 million.",
 
 	"in_place":                 "These let agents [schedule programs' own connections](../in-place.md).",
 	"in_place.interfaces":      "The network interfaces on which to do so, such as `['eth0']`. The feature is off while the list is empty.",

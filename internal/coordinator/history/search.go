@@ -28,6 +28,8 @@ type Page struct {
 	Expired bool      // The first gap begins with records that are older than the store keeps.
 	IsCut   bool      // The first gap has records that did not fit.
 	Problem error     // why some of the store could not be read, or nil
+
+	longest coflow.Time // No coflow in the store took longer.
 }
 
 // Search returns up to so many records from below a place. It answers from memory if the disk does not.
@@ -71,6 +73,9 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	}
 
 	page := Page{Records: result.records, Next: result.next, Problem: result.problem}
+	for _, seg := range v.segments {
+		page.longest = max(page.longest, seg.longest)
+	}
 	v.segments = result.whole
 	page.Gaps = gapsOf(v.spans(), own.last, q.Since, now)
 	page.Expired = asked != 0 && asked < q.Since
@@ -80,21 +85,18 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	return page
 }
 
-// All returns up to so many of the newest records that a query matches. Any others make a gap.
+// All returns up to so many of the newest records that a query matches, from as many pages as there is time for. Any others make a gap.
 func (s *Store) All(ctx context.Context, q Query, limit int, own Unwritten) Page {
+	began := time.Now()
 	page := s.Search(ctx, q, Place{}, limit, own)
-	page.IsCut = page.Next != (Place{})
-	if page.IsCut {
-		page.Gaps = withGap(page.Gaps, max(q.Since, s.Now()-s.KeepFor), coflow.Time(page.Next.BeganAt))
+	for len(page.Records) < limit && page.Next != (Place{}) && page.Problem == nil && time.Since(began) < GiveUpAfter/2 {
+		before := page.Records
+		page = s.Search(ctx, q, page.Next, limit-len(before), own)
+		page.Records = append(before, page.Records...)
 	}
-	return page
-}
-
-// First returns the newest record that a query matches, if any.
-func (s *Store) First(ctx context.Context, q Query, own Unwritten) Page {
-	page := s.Search(ctx, q, Place{}, 1, own)
-	for len(page.Records) == 0 && page.Next != (Place{}) && page.Problem == nil {
-		page = s.Search(ctx, q, page.Next, 1, own)
+	page.IsCut = page.Next != (Place{})
+	if page.IsCut { // One that began before the cut may have ended at any time since.
+		page.Gaps = withGap(page.Gaps, max(q.Since, s.Now()-s.KeepFor), min(coflow.Time(page.Next.BeganAt)+page.longest, s.Now()))
 	}
 	return page
 }
@@ -164,6 +166,9 @@ func (s *search) file(ctx context.Context, f *file, sealed bool, from, to coflow
 	}
 	if len(s.States) > 0 && !slices.ContainsFunc(s.States, func(state coflow.State) bool { return state.Finished() || state == coflow.Unknown }) {
 		statement, index = statement+" AND failure != 0", "by_failure"
+		if len(s.States) == 1 {
+			statement, arguments = statement+" AND failure = ?", append(arguments, int64(s.States[0]))
+		}
 	}
 	if s.ID != 0 {
 		narrow("id", int64(s.ID))
