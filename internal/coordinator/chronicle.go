@@ -20,13 +20,15 @@ import (
 // open sums, and the store. That lock comes before the registry's and the inferrer's, and nothing that schedules takes it.
 
 const (
-	// recoverWithin is how far back a new leader makes records again. It covers the wait for last rows, and a pull.
-	recoverWithin = 8 * time.Second
+	// maxRecalled is how many of each tenant's ended coflows a new leader looks at, for records that are missing.
+	maxRecalled = 2000
 	// keptTinyTimes is for at least how many coflows without a record an explanation can say where their time went.
 	keptTinyTimes = 1 << 17
 )
 
 type chronicle struct {
+	recovered chan struct{} // closed when recoverEnded has ended
+
 	mu     sync.Mutex
 	scribe *history.Scribe
 	tiny   [2]map[coflow.ID]plan.NetworkTime // of the coflows that have lately been summed, and of those before them
@@ -38,14 +40,23 @@ func (t *term) beginChronicle(isNewCluster bool) {
 	if isNewCluster {
 		since = 0
 	}
-	t.chronicle.scribe = history.NewScribe(t.number, since)
+	t.chronicle.scribe, t.chronicle.recovered = history.NewScribe(t.number, since), make(chan struct{})
 	t.records.Offer(t.chronicle.scribe.Write(wallTime(), nil, true))
 }
 
-// recoverEnded has records made of the last coflows of the leader before, which may have died before it made or passed on its own.
+// recoverEnded has the records made that earlier leaders have not left. It waits for the history's disk, so nothing may wait long for it.
 func (t *term) recoverEnded() {
-	search := t.state.search(registry.Query{By: registry.Caller{Admin: true}, States: []coflow.State{coflow.Complete}})
-	t.monitoring.spent.recover(search.LastToEnd(recoverWithin))
+	defer close(t.chronicle.recovered)
+	all := registry.Caller{Admin: true}
+	search := t.state.search(registry.Query{By: all, States: []coflow.State{coflow.Complete}})
+	endings := func(yield func(history.Ending) bool) {
+		for cf := range search.Lately(maxRecalled) {
+			if !yield(history.Ending{ID: cf.ID, Tenant: cf.Tenant, At: cf.EndedAt}) {
+				return
+			}
+		}
+	}
+	t.monitoring.spent.recover(t.records.Lacks(t.ctx, endings, t.unwritten(all, 0)))
 }
 
 // recordEnded returns each coflow that has ended in this term once.

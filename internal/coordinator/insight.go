@@ -129,9 +129,6 @@ func (c call) gather(e *explain.Evidence, id coflow.ID) (err error) {
 		err = t.mendCounts(saved, one)
 		e.Coflow, e.View.Service = one[0], one[0].Service
 	}
-	if e.Coflow.State.Ended() {
-		t.withPlanner(func(*plan.Planner, coflow.Time) {}) // The planner may have yet to hear of the end.
-	}
 	return err
 }
 

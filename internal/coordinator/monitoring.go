@@ -43,7 +43,7 @@ func (t *term) inspectPlanner(look plannerTask) {
 func (t *term) survey() {
 	s := survey.New(clock.Now())
 	var history survey.History
-	t.recoverEnded()
+	t.workers.Go(t.recoverEnded)
 	defer t.recordEnded(true)
 	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()

@@ -17,6 +17,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -72,13 +73,18 @@ func momentOf(t *timestamppb.Timestamp) coflow.Time {
 func (c call) searchRecords(ctx context.Context, id coflow.ID, search func(context.Context, history.Unwritten) history.Page) history.Page {
 	ctx, cancel := context.WithTimeout(ctx, history.GiveUpAfter)
 	defer cancel()
+	select {
+	case <-c.term.chronicle.recovered:
+	case <-time.After(lastRowsWithin):
+	}
+	c.term.withPlanner(func(*plan.Planner, coflow.Time) {}) // It may have yet to hear of an end that the caller has been told.
 	defer c.term.recordScans.take(c.by)()
 	return search(ctx, c.term.unwritten(c.by, id))
 }
 
 func (s insightService) ListRecords(ctx context.Context, request *apiv1.ListRecordsRequest) (*apiv1.ListRecordsResponse, error) {
 	call := callOf(ctx)
-	// It never stops the planner, and an export asks for page after page. So it leaves no gap.
+	// An export asks for page after page, so this leaves no gap. Its turns at the store limit it.
 	end, err := s.enterInspection(call.by)
 	if err != nil {
 		return nil, err

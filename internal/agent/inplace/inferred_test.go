@@ -89,6 +89,11 @@ func TestAnUnclaimedBurstPassesAGiantAndIsShown(t *testing.T) {
 		overview := must(b.Admin.Insight().GetOverview(b.ctx, &apiv1.GetOverviewRequest{}))
 		return slices.ContainsFunc(overview.Largest, func(c *apiv1.ActiveCoflow) bool { return c.Inferred && c.Id == uint64(running.ID) })
 	})
+	filter := &apiv1.RecordFilter{Application: "user root"}
+	records := must(b.Client(evader, 0).Insight().ListRecords(b.ctx, &apiv1.ListRecordsRequest{Filter: filter})).Records
+	if !slices.ContainsFunc(records, func(r *apiv1.Record) bool { return r.Inferred && r.Spent.Bytes >= float64(first.Service) }) {
+		t.Errorf("the first burst is in none of the records %v", records)
+	}
 	b.finish(long)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,8 +142,12 @@ func TestASlowQueryIsExplainedAfterFailovers(t *testing.T) {
 		}
 	}
 	check("after the leader's death")
-	if _, _, warning := s.run("ads", "list", "--since", "1h"); !strings.Contains(warning, "This may lack coflows that ended between") {
-		t.Errorf("across a failover, list warns of %q", warning)
+	type gap struct{ Since, Until time.Time }
+	var listed struct{ Gaps []gap }
+	_, output, warning := s.run("ads", "list", "--since", "1h", "--json")
+	holdsTheEnd := func(g gap) bool { return g.Since.Before(query.EndedAt) && g.Until.After(query.EndedAt) }
+	if json.Unmarshal([]byte(output), &listed) != nil || !slices.ContainsFunc(listed.Gaps, holdsTheEnd) || !strings.Contains(warning, "This may lack coflows that ended") {
+		t.Errorf("across a failover at %v, list has the gaps %v, and warns of %q", query.EndedAt, listed.Gaps, warning)
 	}
 	if err := revive(); err != nil {
 		t.Fatal(err)

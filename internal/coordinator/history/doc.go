@@ -15,6 +15,7 @@
 //	segment.go   one file, in SQLite: the stored format
 //	store.go     the queue, the files, and their limits
 //	search.go    queries
+//	recovery.go  which records a new leader makes again
 //	sum.go       adding records up
 //	exchange.go  copying between members
 //

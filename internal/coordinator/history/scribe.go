@@ -50,6 +50,7 @@ type account struct {
 	spent   float64 // records, less what its rate has made up for
 	spentAt coflow.Time
 	sums    map[sumKey]*Sum
+	crowded bool // They have coflows that matter.
 }
 
 type sumKey struct {
@@ -95,12 +96,14 @@ func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 			own = append(own, r)
 		} else if !r.Recovered { // The last leader may have summed it.
 			a.sumFor(r).Add(r)
+			a.crowded = a.crowded || Matters(r)
 		}
 	}
 	if final || now-s.summedAt >= sumPeriod {
 		own, s.summedAt = append(own, s.OpenSums()...), now
 		maps.DeleteFunc(s.tenants, func(_ Owner, a *account) bool {
 			clear(a.sums)
+			a.crowded = false
 			a.refill(now)
 			return a.spent == 0
 		})
@@ -159,7 +162,7 @@ func (s *Scribe) OpenSums() (records []*Record) {
 				Tenant: owner.Name, TenantNumber: uint32(owner.Number), TenantBranch: uint64(owner.Branch),
 				Name: key.name, Application: key.application, Inferred: key.inferred, BeganAt: sum.BeganAt, EndedAt: sum.EndedAt,
 				Bytes: sum.Bytes, BytesAreLowerBound: sum.BytesAreLowerBound, Summed: uint32(sum.Coflows), SummedTime: int64(sum.Took),
-				Queued: int64(sum.Queued), Alone: int64(sum.Alone), Waited: int64(sum.Waited), Ahead: Ahead(sum.Ahead),
+				Queued: int64(sum.Queued), Alone: int64(sum.Alone), Waited: int64(sum.Waited), Ahead: Ahead(sum.Ahead), Crowded: a.crowded,
 			})
 		}
 	}

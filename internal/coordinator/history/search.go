@@ -57,12 +57,12 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	found := make(chan search, 1)
 	select {
 	case s.searching <- struct{}{}:
-		go func(all search) {
+		go func(all search, segments []viewed) {
 			defer func() { <-s.searching }()
 			all.records = slices.Clone(all.records)
-			all.segments(ctx, s, v.segments)
+			all.segments(ctx, s, segments)
 			found <- all
-		}(inMemory)
+		}(inMemory, v.segments)
 	case <-ctx.Done():
 	}
 	result := inMemory

@@ -495,3 +495,25 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestANewLeaderRecoversOnlyWhatNoRecordOrSumHas(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open(Config{})
+	w.play(s, 2, 1, time.Minute, true)
+	flood := []*Record{}
+	for range tenantBurst + 1 {
+		flood = append(flood, &Record{Id: 5, Tenant: "flooding", TenantNumber: 99, State: uint32(coflow.Failed), EndedAt: int64(w.time())})
+	}
+	p := w.scribe.Write(w.time(), flood, true)
+	p.Records = p.Records[tenantBurst:]
+	s.Offer(p)
+	last := w.time()
+	w.now.Add(int64(time.Minute))
+	w.scribe = NewScribe(2, w.time())
+	s.Offer(w.scribe.Write(w.time(), nil, true))
+	endings := []Ending{{2, 0, last}, {3, 0, dawn}, {4, 0, last}, {5, 99, last}, {6, 99, last + time.Second}}
+	if got := s.Lacks(t.Context(), slices.Values(endings), w.scribe.Unwritten()); !slices.Equal(got, []coflow.ID{4, 6}) {
+		t.Errorf("it recovers %v", got)
+	}
+}

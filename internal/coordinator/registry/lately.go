@@ -1,31 +1,28 @@
 package registry
 
 import (
-	"time"
+	"iter"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// LastToEnd returns the coflows that ended within some time of the last one, as of the search's beginning.
-func (s *Search) LastToEnd(within time.Duration) (ids []coflow.ID) {
-	var last coflow.Time
-	var noCutoff coflow.Arrival
-	for _, ended := range s.archives {
-		for packed := range ended.backward(&noCutoff) {
-			last = max(last, unpackEnded(ended.tenant, packed).EndedAt)
-			break
-		}
-	}
-	for _, ended := range s.archives {
-		for packed := range ended.backward(&noCutoff) {
-			c := unpackEnded(ended.tenant, packed)
-			if c.EndedAt < last-within {
-				break
+// Lately yields each tenant's ended coflows as of the search's beginning, the last to end first, and up to so many of each.
+func (s *Search) Lately(most int) iter.Seq[Coflow] {
+	return func(yield func(Coflow) bool) {
+		var noCutoff coflow.Arrival
+		for _, ended := range s.archives {
+			left := most
+			for packed := range ended.backward(&noCutoff) {
+				left--
+				if left < 0 {
+					break
+				}
+				if !yield(unpackEnded(ended.tenant, packed).Coflow) {
+					return
+				}
 			}
-			ids = append(ids, c.ID)
 		}
 	}
-	return ids
 }
 
 // ApplicationOf returns the application under which the ledger has a registered coflow.

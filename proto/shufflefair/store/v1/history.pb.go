@@ -58,7 +58,9 @@ type HistoryRecord struct {
 	// The parts of waited that have been traced to tenants, the largest first.
 	Ahead []*HistoryWait `protobuf:"bytes,23,rep,name=ahead" json:"ahead,omitempty"`
 	// It ended under an earlier leader, so alone and waited may be too low.
-	Recovered     bool `protobuf:"varint,24,opt,name=recovered" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,24,opt,name=recovered" json:"recovered,omitempty"`
+	// The sum has coflows that matter, since their tenant had too many.
+	Crowded       bool `protobuf:"varint,25,opt,name=crowded" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *HistoryRecord) GetAhead() []*HistoryWait {
 func (x *HistoryRecord) GetRecovered() bool {
 	if x != nil {
 		return x.Recovered
+	}
+	return false
+}
+
+func (x *HistoryRecord) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
 	}
 	return false
 }
@@ -493,7 +502,7 @@ var File_shufflefair_store_v1_history_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\"shufflefair/store/v1/history.proto\x12\x14shufflefair.store.v1\"\xc5\x05\n" +
+	"\"shufflefair/store/v1/history.proto\x12\x14shufflefair.store.v1\"\xdf\x05\n" +
 	"\rHistoryRecord\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -521,7 +530,8 @@ const file_shufflefair_store_v1_history_proto_rawDesc = "" +
 	"worst_host\x18\x15 \x01(\tR\tworstHost\x12&\n" +
 	"\x0fworst_is_egress\x18\x16 \x01(\bR\rworstIsEgress\x127\n" +
 	"\x05ahead\x18\x17 \x03(\v2!.shufflefair.store.v1.HistoryWaitR\x05ahead\x12\x1c\n" +
-	"\trecovered\x18\x18 \x01(\bR\trecovered\"9\n" +
+	"\trecovered\x18\x18 \x01(\bR\trecovered\x12\x18\n" +
+	"\acrowded\x18\x19 \x01(\bR\acrowded\"9\n" +
 	"\vHistoryWait\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"Q\n" +
