@@ -85,7 +85,7 @@ func (t *tenure) SetTerms(terms lane.Terms) {
 		if cl.isUnclaimed() || terms.Busiest > cl.busiest { // Only an inferred coflow's figure can fall.
 			cl.busiest = terms.Busiest
 		}
-		cl.conn.SetTerms(t.side, terms, uint64(cl.ticket.Coflow)<<32|uint64(min(cl.busiest/gossipUnit, math.MaxUint32)))
+		cl.conn.SetTerms(t.side, terms, t.origin.Start, uint64(cl.ticket.Coflow)<<32|uint64(min(cl.busiest/gossipUnit, math.MaxUint32)))
 	}
 }
 
@@ -143,12 +143,12 @@ func (c *connection) assignLanes(st clamp.State) {
 
 func (c *connection) assignLane(side coflow.Side, t *tenure, st clamp.State) {
 	now := c.service.locked.Now()
-	c.SetTerms(side, lane.Terms{}, 0)
+	c.SetTerms(side, lane.Terms{}, 0, 0)
 	if old := c.tenures[side]; old != nil {
 		old.notify(now)
 		c.tenures[side] = nil
 		old.notify(now)
-		c.SetTerms(side, lane.Terms{}, 0)
+		c.SetTerms(side, lane.Terms{}, 0, 0)
 	}
 	c.tenures[side] = t
 	if t != nil {

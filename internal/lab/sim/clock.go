@@ -56,7 +56,12 @@ func (m *machine) wind() {
 }
 
 func comesBefore(a, b *socket, stage lane.Stage) bool {
-	return b == nil || outranks(a.terms.Rank, b.terms.Rank) || a.terms.Rank == b.terms.Rank && a.servedAt[stage] < b.servedAt[stage]
+	if b == nil {
+		return true
+	}
+	rank, _ := a.rankAt(stage)
+	other, _ := b.rankAt(stage)
+	return outranks(rank, other) || rank == other && a.servedAt[stage] < b.servedAt[stage]
 }
 
 // findFirsts sets each budget's bar by the best lane that waits, and renews the window for asks.
@@ -80,11 +85,11 @@ func (m *machine) findFirsts() (firsts [lane.Stages]*socket) {
 		if s.side == coflow.Egress {
 			end := s.limits[lane.Ask]
 			if end > s.limits[lane.Credit] && m.local > s.toldAt+asks.Patience {
-				end, s.isBlocked = s.limits[lane.Credit], true
+				end = s.limits[lane.Credit]
 			}
 			if n := min(end, s.ready) - s.moved; n >= min(segment, s.ready-s.moved) {
 				committed[0] += n
-				if s.terms.Urgent {
+				if _, urgent := s.rankAt(lane.Send); urgent {
 					committed[1] += n
 				}
 			}
@@ -97,9 +102,10 @@ func (m *machine) findFirsts() (firsts [lane.Stages]*socket) {
 			firsts[stage] = nil
 			continue
 		}
-		b.Bar, b.First = lane.Last, nil
+		b.Bar, b.First, b.firstIsUrgent = lane.Last, nil, false
 		if s != nil {
-			b.Bar, b.First = s.terms.Rank, s.flow
+			b.Bar, b.firstIsUrgent = s.rankAt(lane.Stage(stage))
+			b.First = s.flow
 		}
 	}
 	if m.local >= asks.ClockFrom {
@@ -139,13 +145,17 @@ func (m *machine) tick() {
 }
 
 func (b *budget) needsTickAt(now coflow.Time) coflow.Time {
+	frameEnds := now + b.Rate.Time(b.Frame[0])
+	if now < b.ClockFrom {
+		return max(min(b.ClockFrom, now+time.Millisecond), frameEnds)
+	}
 	opens := b.FreeAt[0]
-	if first, _ := b.First.(*tenure); first != nil && first.socket.terms.Urgent {
+	if b.firstIsUrgent {
 		opens = max(opens-b.Stretch, b.FreeAt[1]) - b.Lead
 	}
 	opens += b.Lag
-	if now >= b.ClockFrom && opens > now {
+	if opens > now {
 		return opens
 	}
-	return now + b.Rate.Time(b.Frame[0])
+	return frameEnds
 }

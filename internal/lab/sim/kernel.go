@@ -45,6 +45,7 @@ type kernel struct {
 type budget struct {
 	lane.Budget
 	lentAt        coflow.Time
+	firstIsUrgent bool
 	spent, passed coflow.Bytes
 	takenUpTo     [2]coflow.Time
 }
@@ -104,9 +105,14 @@ func outranks(a, b lane.Rank) bool {
 	return a.Level < b.Level || a.Level == b.Level && a.Order < b.Order
 }
 
-func (b *budget) hasTurn(s *socket, now coflow.Time) bool {
-	if s.terms.Rank != b.Bar {
-		return outranks(s.terms.Rank, b.Bar)
+// rankAt is that of the lane's next grant at a stage.
+func (s *socket) rankAt(stage lane.Stage) (rank lane.Rank, urgent bool) {
+	return s.terms.RankAt(max(s.limits[stage], s.moved))
+}
+
+func (b *budget) hasTurn(s *socket, rank lane.Rank, now coflow.Time) bool {
+	if rank != b.Bar {
+		return outranks(rank, b.Bar)
 	}
 	first, _ := b.First.(*tenure)
 	return first != nil && first.socket == s || now > b.Due
@@ -125,17 +131,18 @@ func (b *budget) tokens(urgent bool, frame coflow.Bytes, now coflow.Time) coflow
 
 // spend returns how many of n bytes the budget gives a lane.
 func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.Time) coflow.Bytes {
+	rank, urgent := s.rankAt(stage)
 	urgency := 0
-	if s.terms.Urgent {
+	if urgent {
 		urgency = 1
 	}
 	frame := max(b.Frame[urgency], s.segment)
 	room := b.Window[urgency] - (b.spent - b.passed)
 	n = min(n, room+frame)
 	if stage != lane.Ask {
-		n = min(n, b.tokens(s.terms.Urgent, frame, b.lagged(now)))
+		n = min(n, b.tokens(urgent, frame, b.lagged(now)))
 	}
-	if s.terms.Capped || !b.hasTurn(s, now) || room < 0 || n <= 0 {
+	if s.terms.Capped || !b.hasTurn(s, rank, now) || room < 0 || n <= 0 {
 		return 0
 	}
 	return b.grant(s, stage, urgency, n, now)
@@ -186,9 +193,10 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 	if min(s.ready, to) <= from || from-s.moved >= segment {
 		return
 	}
-	isFirst, canWait := outranks(s.terms.Rank, b.Bar), !s.terms.Urgent && b.Due < m.local+soon
+	rank, _ := s.rankAt(stage)
+	isFirst, canWait := outranks(rank, b.Bar), !s.terms.Urgent && b.Due < m.local+soon
 	if isFirst && m.local >= b.ClockFrom {
-		b.Bar, b.First = s.terms.Rank, s.flow
+		b.Bar, b.First = rank, s.flow
 	}
 	if b.Lag == 0 {
 		isFirst = s.terms.Attended
@@ -201,16 +209,20 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 // goal returns between which offsets a lane wants a limit raised.
 func (m *machine) goal(s *socket, stage lane.Stage) (from, to coflow.Bytes) {
 	from, to = max(s.limits[stage], s.moved), s.ready+s.terms.Standing
+	isFavoured := from < s.terms.Favour.To
 	switch inHand := s.limits[lane.Credit] - s.moved; {
 	case stage != lane.Ask:
-		return from, min(to, s.limits[stage-1])
-	case s.terms.Urgent, inHand >= segment && !s.isBlocked && m.local >= m.kernel.budgets[stage].ClockFrom:
+		to = min(to, s.limits[stage-1])
+	case s.terms.Urgent, isFavoured:
 		to = min(to, s.moved+s.terms.Window)
 	default:
 		to = min(to, s.moved+s.terms.Window, s.moved+max(inHand, 0)+max(m.kernel.budgets[stage].Frame[0], segment))
 	}
-	if !isWorthASignal(to-from, from-s.moved) {
+	if stage == lane.Ask && !isWorthASignal(to-from, from-s.moved) {
 		return from, from
+	}
+	if isFavoured {
+		to = min(to, max(s.terms.Favour.To, from+segment))
 	}
 	return from, to
 }
@@ -261,7 +273,6 @@ func (m *machine) raiseFromBudget(s *socket, stage lane.Stage, to, n coflow.Byte
 		s.grants = append(s.grants, lane.Dated{At: m.local, Bytes: n})
 	}
 	s.servedAt[stage] = m.local
-	s.isBlocked = s.isBlocked && stage != lane.Ask
 	m.raise(s, stage, to)
 }
 

@@ -79,9 +79,9 @@ type slot struct {
 	paired, inBand   bool
 	changed          bool
 
-	grants              []lane.Dated // of what it has spent
-	servedAt            [lane.Stages]coflow.Time
-	isListed, isBlocked bool
+	grants   []lane.Dated // of what it has spent
+	servedAt [lane.Stages]coflow.Time
+	isListed bool
 
 	floorFrom, aloneUntil coflow.Time
 	floor                 floorLane

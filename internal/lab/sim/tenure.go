@@ -76,6 +76,9 @@ func (t *tenure) Return(to coflow.Bytes) coflow.Bytes {
 }
 
 func (t *tenure) SetTerms(terms lane.Terms) {
+	if terms.Favour.To > 0 {
+		terms.Favour.To += t.origin
+	}
 	t.socket.terms, t.socket.busiest = terms, max(t.socket.busiest, terms.Busiest)
 }
 

@@ -12,8 +12,8 @@ import (
 
 // A Follower is an Owner that tells a kernel of its flow's rank.
 type Follower interface {
-	// Ranked gives the ordinary rank. If isFavoured, the flow's next bytes have a better one.
-	Ranked(rank lane.Rank, urgent, isFavoured bool)
+	// Ranked gives the ordinary rank, and that of the slice. The rank of a probe cannot be told.
+	Ranked(rank lane.Rank, urgent bool, slice lane.Favour, isProbed bool)
 }
 
 // Follow makes a flow a lane's.
@@ -33,7 +33,7 @@ func (g *Gate) followSmallCoflows(now coflow.Time) {
 	}
 }
 
-// tellFollower leaves out probes and the slice, whose ranks end at an offset.
+// tellFollower leaves out probes, which take turns by other rules.
 func (g *Gate) tellFollower(f *Flow) {
 	rank := f.rank
 	if s := &f.state; s.Probed || s.Reserved {
@@ -42,7 +42,11 @@ func (g *Gate) tellFollower(f *Flow) {
 		rank = g.terms.Rules.Rank(s)
 		s.Probed, s.Reserved, s.Overdue = probed, reserved, overdue
 	}
-	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level), rank != f.rank)
+	var slice lane.Favour
+	if !f.state.Probed && (f.rank.Level != rank.Level || f.rank.Coflow != rank.Coflow) {
+		slice = lane.Favour{Rank: lane.Rank{Level: f.rank.Level, Order: f.rank.Coflow}, Urgent: g.Urgent(f), To: f.Reserved()}
+	}
+	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level), slice, f.state.Probed)
 }
 
 // Align says up to which offset a lane has grants that it can use, and what the least is that it can use.

@@ -83,8 +83,8 @@ func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 	case lane.Ask:
 		b, first = k.egress.gate.Lend(now, growsUntil, gate.NeedAsk, 0)
 		b.Window = [2]coflow.Bytes{k.egress.askRoom(gate.BulkClass, gate.Clear, true), k.egress.leastAskRoom(gate.BulkClass - 1)}
-		b.Commitment = k.egress.gate.Rate().Over(k.egress.portWindow())
-		b.Patience = askTimeout + clockedRTT/4 + k.egress.gate.Stretch()
+		b.Commitment = k.egress.gate.Rate().Over(k.egress.portWindow() + k.book.usualRTT)
+		b.Patience = askTimeout + deadlineSlack + k.book.usualRTT + k.egress.gate.Stretch()
 	case lane.Credit:
 		b, first = k.ingress.gate.Lend(now, growsUntil, gate.NeedGrant, k.ingress.lanes.held())
 		used := [2]coflow.Bytes{k.ingress.inWindow[gate.Clear], slices.Max(k.ingress.inWindow[:])} // No kernel gives credit to a flow that yields.

@@ -30,19 +30,15 @@ const (
 	lateStep = 200 * time.Microsecond
 	// clockLag is a lane.Budget's Lag, where flows wait that only the core can serve. A late step makes up for as much.
 	clockLag = time.Millisecond
-	// clockedRTT is the longest round trip that the kernel's clock allows for. It has one window and one time-out for all asks.
-	clockedRTT = time.Millisecond
+	// clockedRTT is the longest round trip that the kernel's clock allows for. It has one window and one time-out for all
+	// asks, which suit the usual one.
+	clockedRTT = 3 * time.Millisecond
 	// mostClocked is the most backlogged flows of a port that is left to that clock, which looks at them all for each grant.
 	mostClocked = 256
 	// A budget's room stops growing floorGap before the floor begins. That pays at half the port's rate from then on, whatever
 	// the window holds, and the gap takes up the last burst and the credit that is still out.
 	floorGap = 10 * time.Millisecond
 )
-
-// sleepsByClock leaves ordinary lanes to the kernel's clock even while the agent is on time, which saves three steps in four. It is off
-// because 16 real hosts then had a worse mean. Turn it on once the clock matches lanes as well as the core does there.
-// See journal/decisions/a-late-agents-kernel.md.
-const sleepsByClock = false
 
 // A laneBook is what both ports know of the kernel and its lanes.
 type laneBook struct {
@@ -51,6 +47,7 @@ type laneBook struct {
 	lentAt         coflow.Time
 	lentUntil      coflow.Time
 	largestSegment coflow.Bytes
+	usualRTT       time.Duration // a moving average over the looks
 }
 
 // A lanePort keeps one port's gate in step with its lanes, and with what the kernel grants them.
@@ -77,14 +74,14 @@ type laneEnd struct {
 	terms      lane.Terms
 	traced     laneTrace
 	standing
-	unit       unitProbe
-	isFavoured bool         // as the gate has told
-	isOdd      bool         // Something else keeps the kernel's clock from serving it well. See publishTerms.
-	over       bool         // the flow no longer uses it
-	announced  coflow.Bytes // The sender has said that so many bytes were the flow's own.
-	foretold   coflow.Bytes // The sender has said that so many are written.
-	released   bool         // It has said, or is to say, that no more will be.
-	owed       coflow.Bytes // its part of the lanePort's
+	unit      unitProbe
+	isProbed  bool         // as the gate has told
+	isOdd     bool         // Something else keeps the kernel's clock from serving it well. See publishTerms.
+	over      bool         // the flow no longer uses it
+	announced coflow.Bytes // The sender has said that so many bytes were the flow's own.
+	foretold  coflow.Bytes // The sender has said that so many are written.
+	released  bool         // It has said, or is to say, that no more will be.
+	owed      coflow.Bytes // its part of the lanePort's
 
 	relayed  [2]coflow.Bytes // The last signal that was relayed had this Ready, and this limit of its author's.
 	probeDue bool            // The sender is to ask for a probe, or has asked this receiver for one.
@@ -102,10 +99,10 @@ type laneEnd struct {
 }
 
 // Ranked implements gate.Follower.
-func (l *laneEnd) Ranked(rank lane.Rank, urgent, isFavoured bool) {
+func (l *laneEnd) Ranked(rank lane.Rank, urgent bool, slice lane.Favour, isProbed bool) {
 	terms := l.terms
-	l.isFavoured = isFavoured
-	terms.Rank, terms.Urgent, terms.Attended = rank, urgent, isFavoured || l.isOdd
+	l.isProbed = isProbed
+	terms.Rank, terms.Urgent, terms.Favour, terms.Attended = rank, urgent, slice, isProbed || l.isOdd
 	l.setTerms(terms)
 }
 
@@ -166,7 +163,7 @@ func (p *lanePort) bookPassed(now coflow.Time, n coflow.Bytes) {
 
 // isLeftToClock reports whether the kernel's clock can serve all that comes first at the port, so that the core needs no timer.
 func (p *lanePort) isLeftToClock() bool {
-	if !sleepsByClock || p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
+	if p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
 		return false
 	}
 	for _, need := range [...]gate.Need{gate.NeedGrant, gate.NeedAsk} {
@@ -192,6 +189,7 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 		l.relayed = [2]coflow.Bytes{}
 	}
 	p.book.largestSegment = max(p.book.largestSegment, l.Segment)
+	p.book.usualRTT += (min(f.RTT(), clockedRTT) - p.book.usualRTT) / 64
 	if max(l.FloorUntil, was.FloorUntil) > now {
 		g.LeaveToKernel(&f.gated, l.FloorUntil)
 	}
@@ -232,7 +230,7 @@ func (f *flow) publishTerms(window coflow.Bytes) {
 	terms := f.lane.terms
 	terms.Capped = f.gated.Capped()
 	f.lane.isOdd = terms.Capped || window == 0 || !f.lane.InBand || f.lane.Unclocked || f.RTT() > clockedRTT
-	terms.Attended = f.lane.isOdd || f.lane.isFavoured
+	terms.Attended = f.lane.isOdd || f.lane.isProbed
 	terms.Window, terms.Standing, terms.Busiest = window, f.lane.allowed, f.coflow.busiest()
 	if f.side == coflow.Ingress { // Its count there waits for the senders' announcements.
 		terms.Busiest = max(terms.Busiest, f.coflow.ports[f.side].gated.Attained()-f.coflow.ticket.Inherited)

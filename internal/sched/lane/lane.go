@@ -83,12 +83,28 @@ type Rank struct {
 // Last comes after the rank of any flow.
 var Last = Rank{Level: math.MaxUint8}
 
+// A Favour is the better rank that a lane's bytes have up to some offset, since the slice has reserved them.
+type Favour struct {
+	Rank   Rank
+	Urgent bool
+	To     coflow.Bytes // 0 if there is none
+}
+
+// RankAt returns the rank of a lane's bytes from an offset on.
+func (t *Terms) RankAt(offset coflow.Bytes) (rank Rank, urgent bool) {
+	if offset < t.Favour.To {
+		return t.Favour.Rank, t.Favour.Urgent
+	}
+	return t.Rank, t.Urgent
+}
+
 // Terms tell the kernel what it may do for a lane. With the zero value it does nothing.
 type Terms struct {
 	Rank   Rank
 	Urgent bool
 	Capped bool // Its tenant has a cap, so the kernel leaves its grants to the core.
-	// Attended says that Rank is not all that there is to know, as for a probe or the slice. Such a lane wakes the core when it waits.
+	Favour Favour
+	// Attended says that the ranks are not all that there is to know, as for a probe. Such a lane wakes the core when it waits.
 	Attended bool
 	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime.
 	Minimum bool

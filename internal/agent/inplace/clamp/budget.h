@@ -19,12 +19,21 @@ static __always_inline bool outranks(struct rank *a, struct rank *b)
 	return a->level < b->level || (a->level == b->level && a->order < b->order);
 }
 
-// has_turn reports whether a lane may pass the flows that wait for the agent.
-static __always_inline bool has_turn(struct budget *b, struct terms *terms, __u32 number, __s64 now)
+// These three are of a lane's bytes from some offset on.
+static __always_inline bool is_favoured(struct terms *terms, __u32 from) { return terms->urgent & FAVOURED && after(terms->favoured_to, from); }
+static __always_inline struct rank *rank_at(struct terms *terms, __u32 from) { return is_favoured(terms, from) ? &terms->favour : &terms->rank; }
+
+static __always_inline __u64 is_urgent_at(struct terms *terms, __u32 from)
 {
-	if (outranks(&terms->rank, &b->bar))
+	return is_favoured(terms, from) ? terms->urgent / URGENT_FAVOUR % 2 : terms->urgent & URGENT_RANK;
+}
+
+// has_turn reports whether a lane may pass the flows that wait for the agent.
+static __always_inline bool has_turn(struct budget *b, struct rank *rank, __u32 number, __s64 now)
+{
+	if (outranks(rank, &b->bar))
 		return true;
-	return !outranks(&b->bar, &terms->rank) && (b->first == number || now > b->due);
+	return !outranks(&b->bar, rank) && (b->first == number || now > b->due);
 }
 
 // lagged is the time whose tokens and room the kernel spends.
@@ -81,9 +90,7 @@ static __always_inline int grant(struct agent *agent, struct lanes *l, __u32 num
 		__sync_fetch_and_add(&b->spent, -n);
 		return 0;
 	}
-	if (stage == ASK) {
-		l->is_blocked = false;
-	} else {
+	if (stage != ASK) {
 		take_tokens(b, &b->free_at[false], n, then);
 		if (urgent)
 			take_tokens(b, &b->free_at[true], n, then);
@@ -108,10 +115,10 @@ __noinline int spend(__u32 number, __u64 stage, __u32 limit, __u32 from, __u32 t
 	struct budget *b = &agent->budgets[stage];
 	struct terms *terms = stage == CREDIT ? &l->terms[INGRESS] : &l->terms[EGRESS];
 	__s64 now = bpf_ktime_get_ns();
-	if (now >= agent->lends_until || terms->urgent & HAS_CAP || !has_turn(b, terms, number, now))
+	if (now >= agent->lends_until || terms->urgent & HAS_CAP || !has_turn(b, rank_at(terms, from), number, now))
 		return 0;
 
-	__u64 urgent = terms->urgent & URGENT_RANK;
+	__u64 urgent = is_urgent_at(terms, from) & 1;
 	__s64 frame = most(b->frame[urgent], stage == CREDIT ? l->their_segment : l->segment);
 	__s64 room = b->most_unused[urgent] - (FRESH(b->spent) - FRESH(b->passed));
 	__s64 n = least(since(to, from), room + frame);

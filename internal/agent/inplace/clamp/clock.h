@@ -20,12 +20,14 @@
 #define TICK_MARGIN 15000   // ns. A tick aims this far past an opening, since one that comes early must go round again.
 #define MOST_EARLY_LAPS 64  // After so many in a row the token bucket must be gone, and the packet would take a whole core.
 #define BROKEN_CLOCK_REST SECOND
+#define LONGEST_UNWALKED (10 * MILLISECOND) // A clock that only stands by finds out within this time that it may stop.
 
 // comes_first keeps the best lane so far. Those of one rank take turns.
-static __always_inline void comes_first(struct first *first, struct rank *rank, __u32 waited, __u32 number)
+static __always_inline void comes_first(struct first *first, struct terms *terms, __u32 from, __u32 waited, __u32 number)
 {
+	struct rank *rank = rank_at(terms, from);
 	if (first->number == NO_LANE || outranks(rank, &first->rank) || (!outranks(&first->rank, rank) && waited > first->waited))
-		*first = (struct first){.rank = *rank, .waited = waited, .number = number};
+		*first = (struct first){.rank = *rank, .waited = waited, .number = number, .is_urgent = is_urgent_at(terms, from)};
 }
 
 // consider takes a lane for the first at a stage, if it wants a grant there that its TCP can use.
@@ -39,27 +41,25 @@ __noinline int consider(__u32 number, __u64 stage)
 	struct lanes *l = &slot->lanes;
 	bool receives = stage == CREDIT;
 	__u32 ready = receives ? l->their_ready : l->ready, from = later(*limit_of(l, stage), receives ? slot->peer_seq : slot->sent);
-	__u32 to = earlier(goal(&agent->budgets[stage], slot, stage, from, agent->clock.began_at), ready);
+	__u32 to = earlier(goal(&agent->budgets[stage], slot, stage, from), ready);
 	__u32 waited = ((agent->clock.began_at + SECOND) >> 10) - l->served_at[stage]; // It may have been served in this very tick.
 	if (since(to, from) >= most(least(segment_of(l, receives), since(ready, from)), 1))
-		comes_first(&agent->clock.firsts[stage], receives ? &l->terms[INGRESS].rank : &l->terms[EGRESS].rank, waited, number);
+		comes_first(&agent->clock.firsts[stage], receives ? &l->terms[INGRESS] : &l->terms[EGRESS], from, waited, number);
 	return 0;
 }
 
-// count_commitment adds what a sender is still to be granted. An ask that has had no answer in time does not count.
+// count_commitment adds what a sender has asked for and not sent. An ask that has had no answer in time does not count.
 static __always_inline void count_commitment(struct agent *agent, struct slot *slot)
 {
 	struct lanes *l = &slot->lanes;
-	__u32 end = l->limit[ASK], from = later(l->limit[SEND], slot->sent);
-	if (after(end, l->credit) && agent->clock.began_at > l->told_at + agent->budgets[ASK].patience) {
-		end = l->credit;
-		l->is_blocked = true;
-	}
+	__u32 end = l->limit[ASK], from = slot->sent;
+	if (agent->clock.began_at > l->told_at + agent->budgets[ASK].patience)
+		end = earlier(end, l->credit);
 	__s64 n = since(earlier(end, l->ready), from);
 	if (n <= 0 || n < least(l->segment, since(l->ready, from)))
 		return;
 	agent->clock.committed[false] += n;
-	if (l->terms[EGRESS].urgent & URGENT_RANK)
+	if (is_urgent_at(&l->terms[EGRESS], from))
 		agent->clock.committed[true] += n;
 }
 
@@ -137,6 +137,7 @@ __noinline int find_firsts(void)
 	c->found = c->group = c->lanes_left = c->words_left = c->committed[false] = c->committed[true] = 0;
 	for (int stage = 0; stage < STAGES; stage++)
 		c->firsts[stage] = (struct first){.rank.level = LAST_LEVEL, .number = NO_LANE};
+	c->walked_at = c->began_at;
 	__u64 nothing = 0;
 	bpf_loop(2 * MAX_CONNS, walk_on, &nothing, 0);
 	for (int stage = 0; stage < STAGES; stage++) {
@@ -163,37 +164,39 @@ static __always_inline bool take_family(struct __sk_buff *skb, struct tuple *t)
 }
 
 // can_spend spares a lane the work of being served in vain.
-static __always_inline bool can_spend(struct budget *b, struct terms *terms, __u64 stage, __s64 now)
+static __always_inline bool can_spend(struct budget *b, __u64 urgent, __u64 stage, __s64 now)
 {
-	__u64 urgent = terms->urgent & URGENT_RANK;
-	return b->most_unused[urgent] >= FRESH(b->spent) - FRESH(b->passed) && (stage == ASK || opens_at(b, urgent) <= lagged(b, now));
+	__s64 most_unused = urgent ? b->most_unused[true] : b->most_unused[false];
+	return most_unused >= FRESH(b->spent) - FRESH(b->passed) && (stage == ASK || opens_at(b, urgent) <= lagged(b, now));
 }
 
-// serve_first reports whether it has raised the limit of the first lane at a stage.
+// serve_first serves the first lane at a stage, and reports whether the next may have its turn at once.
 __noinline int serve_first(struct __sk_buff *skb, __u64 stage)
 {
 	stage = bounded(stage);
 	struct agent *agent = find_agent();
 	if (!agent || stage >= STAGES)
 		return false;
-	__u32 number = agent->clock.firsts[stage].number;
+	struct budget *b = &agent->budgets[stage];
+	struct first *first = &agent->clock.firsts[stage];
+	__u32 number = first->number;
 	struct slot *slot = slot_at(number);
-	if (!slot || !can_spend(&agent->budgets[stage], &slot->lanes.terms[stage == CREDIT], stage, bpf_ktime_get_ns()) || !take_family(skb, &slot->tuple))
+	if (!slot || !can_spend(b, first->is_urgent, stage, bpf_ktime_get_ns()) || !take_family(skb, &slot->tuple))
 		return false;
 	__u32 *limit = limit_of(&slot->lanes, stage), was = FRESH(*limit);
 	if (pump(skb, ETH_HLEN, number, 0, true))
 		show_window(skb, ETH_HLEN, slot, number, false);
-	return FRESH(*limit) != was;
+	return FRESH(*limit) != was && (stage == SEND || can_spend(b, first->is_urgent, stage, bpf_ktime_get_ns())); // A frame makes room for an ask.
 }
 
 // needs_tick_at is when a port opens. One that is open already waits for a lane or a window, and is looked at once in each frame.
-static __always_inline __s64 needs_tick_at(struct budget *b, enum side side, __s64 now)
+// One that the agent attends to is looked at when that would be late.
+static __always_inline __s64 needs_tick_at(struct budget *b, struct first *first, __s64 now)
 {
-	struct slot *first = slot_at(b->first);
-	__s64 opens = opens_at(b, first && first->lanes.terms[side].urgent & URGENT_RANK) + b->lag + TICK_MARGIN;
-	if (now >= b->clock_from && opens > now + TICK_MARGIN)
-		return opens;
-	return now + b->frame[false] * SECOND / (b->rate ?: 1);
+	__s64 opens = opens_at(b, first->is_urgent) + b->lag + TICK_MARGIN, frame_time = b->frame[false] * SECOND / (b->rate ?: 1);
+	if (now < b->clock_from)
+		return most(least(b->clock_from, now + MILLISECOND), now + frame_time);
+	return opens > now + TICK_MARGIN ? opens : now + frame_time;
 }
 
 // go_round sends the packet through the token bucket. That has been empty since the packet last left it.
@@ -228,18 +231,18 @@ SEC("tc") int tick(struct __sk_buff *skb)
 	} else {
 		c->early_laps = c->awaited_since = 0;
 	}
-	c->found = 0;
-	bool raised = now < agent->lends_until;
-	for (int round = 0; round < TICK_ROUNDS && raised; round++) {
+	bool is_lent = now < agent->lends_until;
+	bool has_work = now >= least(agent->budgets[CREDIT].clock_from, agent->budgets[SEND].clock_from) || now > c->walked_at + LONGEST_UNWALKED || is_new;
+	for (int round = 0; round < TICK_ROUNDS && is_lent && has_work; round++) {
 		find_firsts();
-		raised = (serve_first(skb, CREDIT) | serve_first(skb, SEND) | serve_first(skb, ASK)) != 0;
+		has_work = (serve_first(skb, CREDIT) | serve_first(skb, SEND) | serve_first(skb, ASK)) != 0;
 	}
-	if (!c->found) {
+	if (!c->found || !is_lent) {
 		c->ticks_at = c->awaited_since = 0;
 		return BPF_DROP;
 	}
 	__s64 ended = bpf_ktime_get_ns();
-	__s64 next = least(needs_tick_at(&agent->budgets[CREDIT], INGRESS, ended), needs_tick_at(&agent->budgets[SEND], EGRESS, ended));
+	__s64 next = least(needs_tick_at(&agent->budgets[CREDIT], &c->firsts[CREDIT], ended), needs_tick_at(&agent->budgets[SEND], &c->firsts[SEND], ended));
 	c->ticks_at = least(most(next, ended + least(2 * (ended - now), MILLISECOND)), ended + LONGEST_TICK * 1000); // Thousands of lanes must not take the core.
 	return go_round(skb, agent, winding);
 }

@@ -109,8 +109,8 @@ func (c *Conn) beginEpoch(want, credit Seq) {
 	atomic.StoreUint64(&l.Credit, uint64(epoch)<<32|uint64(credit))
 }
 
-// SetTerms is lane.Lane's. The kernel passes the gossip on to the other host.
-func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
+// SetTerms is lane.Lane's. The kernel passes the gossip on to the other host. The lane's offsets count from origin.
+func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, origin Seq, gossip uint64) {
 	terms := bpfTerms{
 		Rank:   rankOf(t.Rank),
 		Window: uint32(min(t.Window, math.MaxInt32/8)), Standing: uint32(t.Standing), Dscp: uint32(t.DSCP),
@@ -120,6 +120,10 @@ func (c *Conn) SetTerms(side coflow.Side, t lane.Terms, gossip uint64) {
 	}
 	if t.Capped {
 		terms.Urgent |= uint32(bpfUrgencyHAS_CAP)
+	}
+	if f := t.Favour; f.To > 0 {
+		terms.Favour, terms.FavouredTo = rankOf(f.Rank), uint32(origin+Seq(f.To))
+		terms.Urgent |= uint32(bpfUrgencyFAVOURED) | bit[uint32](f.Urgent)*uint32(bpfUrgencyURGENT_FAVOUR)
 	}
 	if t.Attended {
 		terms.Urgent |= uint32(bpfUrgencyATTENDED)

@@ -58,31 +58,35 @@ static __always_inline bool is_worth_a_signal(__s64 more, __s64 unused, __u32 se
 
 enum outcome { RAISED = 1, NEEDS_AGENT = 2, NEEDS_AGENT_SOON = 4 };
 
-// goal returns how far a lane wants a limit raised from some offset. That is as far as the stage before it allows.
-static __always_inline __u32 goal(struct budget *b, struct slot *slot, __u64 stage, __u32 from, __s64 now)
+// ask_goal is how far a sender asks. A large coflow's receiver may be busy, so it is tried with a frame.
+static __always_inline __u32 ask_goal(struct budget *b, struct slot *slot, __u32 from)
 {
 	struct lanes *l = &slot->lanes;
-	if (stage == CREDIT)
-		return earlier(l->their_ready + l->terms[INGRESS].standing, l->their_want);
 	struct terms *terms = &l->terms[EGRESS];
-	if (stage == SEND)
-		return earlier(l->ready + terms->standing, l->credit);
-	// A large coflow's receiver may be busy, so it is tried with a frame. Once it answers in time, the core would ask for the rest.
 	__s64 in_hand = most(since(l->credit, slot->sent), 0), window = terms->window;
-	bool streams = in_hand >= l->segment && !l->is_blocked && now >= b->clock_from;
-	if (!(terms->urgent & URGENT_RANK) && !streams)
+	if (!(terms->urgent & URGENT_RANK) && !is_favoured(terms, from))
 		window = least(window, in_hand + most(b->frame[false], l->segment));
 	__u32 to = earlier(l->ready + terms->standing, slot->sent + window);
 	return is_worth_a_signal(since(to, from), since(from, slot->sent), l->segment) ? to : from;
 }
 
+// goal returns how far a lane wants a limit raised from some offset. That is as far as the stage before it allows, and its rank lasts.
+static __always_inline __u32 goal(struct budget *b, struct slot *slot, __u64 stage, __u32 from)
+{
+	struct lanes *l = &slot->lanes;
+	struct terms *terms = stage == CREDIT ? &l->terms[INGRESS] : &l->terms[EGRESS];
+	__u32 to = stage == CREDIT ? earlier(l->their_ready + terms->standing, l->their_want) :
+		   stage == SEND   ? earlier(l->ready + terms->standing, l->credit) : ask_goal(b, slot, from);
+	return is_favoured(terms, from) ? earlier(to, later(terms->favoured_to, from + segment_of(l, stage == CREDIT))) : to;
+}
+
 // wait_in_turn follows when a lane stands still for want of a grant. Where the clock serves the port, only a lane that has
 // more to it than its rank needs the agent.
-static __always_inline int wait_in_turn(struct budget *b, struct terms *terms, __u32 number, __s64 now)
+static __always_inline int wait_in_turn(struct budget *b, struct terms *terms, __u32 from, __u32 number, __s64 now)
 {
-	bool is_first = outranks(&terms->rank, &b->bar);
+	bool is_first = outranks(rank_at(terms, from), &b->bar);
 	if (is_first && now >= b->clock_from) {
-		b->bar = terms->rank;
+		b->bar = *rank_at(terms, from);
 		b->first = number;
 	}
 	if (b->lag ? !is_first : !(terms->urgent & ATTENDED))
@@ -104,15 +108,14 @@ __noinline int serve(__u32 number, __u64 stage)
 	if (!terms->window)
 		return 0;
 	struct budget *b = &agent->budgets[stage];
-	__s64 now = bpf_ktime_get_ns();
 	__u32 moved = receives ? slot->peer_seq : slot->sent;
-	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved), to = goal(b, slot, stage, from, now);
+	__u32 limit = FRESH(l->limit[stage]), from = later(limit, moved), to = goal(b, slot, stage, from);
 	if (!after(to, from))
 		return 0;
 	int n = spend(number, stage, limit, from, to);
 	from += n;
 	bool stands = after(earlier(receives ? l->their_ready : l->ready, to), from) && since(from, moved) < segment_of(l, receives);
-	return (n ? RAISED : 0) | (stands ? wait_in_turn(b, terms, number, now) : 0);
+	return (n ? RAISED : 0) | (stands ? wait_in_turn(b, terms, from, number, bpf_ktime_get_ns()) : 0);
 }
 
 static __always_inline int serve_or_pay(__u32 number, __u32 stage, bool is_at_floor)

@@ -31,6 +31,7 @@ type bpfAgent struct {
 		Listed       [512]uint64
 		ListedWords  [8]uint64
 		BeganAt      int64
+		WalkedAt     int64
 		Committed    [2]int64
 		LanesLeft    uint64
 		WordsLeft    uint64
@@ -39,10 +40,11 @@ type bpfAgent struct {
 		Found        uint32
 		Unused       uint32
 		Firsts       [3]struct {
-			_      structs.HostLayout
-			Rank   bpfRank
-			Waited uint32
-			Number uint32
+			_        structs.HostLayout
+			Rank     bpfRank
+			Waited   uint32
+			Number   uint32
+			IsUrgent uint64
 		}
 	}
 	GrantsLogged uint64
@@ -186,7 +188,7 @@ type bpfLanes struct {
 	TheirOwner   uint64
 	TheirLabel   uint64
 	Label        uint32
-	IsBlocked    uint32
+	Spare        uint32
 	ServedAt     [3]uint32
 	Unused       uint32
 	FloorFrom    uint64
@@ -369,7 +371,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [56]byte
+	_             [8]byte
 }
 
 type bpfSocketInfo struct {
@@ -403,12 +405,15 @@ type bpfTally struct {
 }
 
 type bpfTerms struct {
-	_        structs.HostLayout
-	Rank     bpfRank
-	Urgent   uint32
-	Window   uint32
-	Standing uint32
-	Dscp     uint32
+	_          structs.HostLayout
+	Rank       bpfRank
+	Urgent     uint32
+	Window     uint32
+	Standing   uint32
+	Dscp       uint32
+	Favour     bpfRank
+	FavouredTo uint32
+	Unused     uint32
 }
 
 type bpfTuple struct {
@@ -422,10 +427,12 @@ type bpfTuple struct {
 type bpfUrgency uint32
 
 const (
-	bpfUrgencyURGENT_RANK  bpfUrgency = 1
-	bpfUrgencyGETS_MINIMUM bpfUrgency = 2
-	bpfUrgencyATTENDED     bpfUrgency = 4
-	bpfUrgencyHAS_CAP      bpfUrgency = 16
+	bpfUrgencyURGENT_RANK   bpfUrgency = 1
+	bpfUrgencyGETS_MINIMUM  bpfUrgency = 2
+	bpfUrgencyATTENDED      bpfUrgency = 4
+	bpfUrgencyFAVOURED      bpfUrgency = 8
+	bpfUrgencyURGENT_FAVOUR bpfUrgency = 64
+	bpfUrgencyHAS_CAP       bpfUrgency = 16
 )
 
 // Names of all BPF objects in the ELF.

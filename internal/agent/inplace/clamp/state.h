@@ -24,7 +24,7 @@ enum event {
 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
-enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2, ATTENDED = 4, HAS_CAP = 16 };
+enum urgency { URGENT_RANK = 1, GETS_MINIMUM = 2, ATTENDED = 4, FAVOURED = 8, URGENT_FAVOUR = 64, HAS_CAP = 16 };
 enum label_flag { LABEL_IS_NEW = 256 };
 enum owner_flag { OWNER_ENDS = 1 };
 enum held {
@@ -58,6 +58,8 @@ struct rank {
 struct terms {
 	struct rank rank;
 	__u32 urgent, window, standing, dscp; // The first has the bits of enum urgency.
+	struct rank favour;
+	__u32 favoured_to, unused;
 };
 
 // These two are explained in floor.h.
@@ -104,7 +106,7 @@ struct lanes {
 	// The high half is the peer's last label. With LABEL_IS_NEW, no agent has its claim yet, and the program had written up to the low half.
 	__u64 their_label;
 	__u32 label;
-	__u32 is_blocked; // The clock has found the sender's last ask unanswered for too long.
+	__u32 spare;
 	__u32 served_at[STAGES], unused; // The kernel last raised each limit then, in units of 1,024 ns.
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
@@ -189,6 +191,7 @@ struct logged_grant {
 struct first {
 	struct rank rank;
 	__u32 waited, number;
+	__u64 is_urgent;
 };
 
 // This is explained in clock.h.
@@ -204,7 +207,7 @@ struct clock {
 	__u64 listed_words[MAX_CONNS / 64 / 64]; // and this for each of those words that may have any.
 
 	// The rest belongs to the tick that is running.
-	__s64 began_at, committed[2];
+	__s64 began_at, walked_at, committed[2];
 	__u64 lanes_left, words_left;
 	__u32 word, group, found, unused;
 	struct first firsts[STAGES];
