@@ -136,7 +136,9 @@ func (c call) submit(command registry.Command, done reply) {
 }
 
 func (c call) submitNow(command registry.Command, done reply) {
-	c.term.replica.Submit(replica.Proposal{Entry: registry.Encode(c.term.Setup().Protocol(), wallTime(), command), Done: func(result any, err error) {
+	entry := registry.Encode(c.term.Setup().Protocol(), wallTime(), command)
+	decoded := decodeEntry(new(registry.Arena), entry) // The log's goroutine has less time for this.
+	c.term.replica.Submit(replica.Proposal{Entry: entry, Decoded: decoded, Done: func(result any, err error) {
 		o, _ := result.(outcome)
 		if c.news != nil {
 			*c.news = o.news
@@ -246,6 +248,7 @@ func hostsNamed(s *registry.Setup, names []string) ([]coflow.Host, error) {
 		}
 		hosts[i] = id
 	}
+	slices.Sort(hosts) // Otherwise every member's log would.
 	return hosts, nil
 }
 
