@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -222,10 +223,23 @@ func trulyOverdue(r *registry.Registry, wall coflow.Time, own registry.Reading) 
 	return some
 }
 
-func (m *stateMachine) observe(o observer) {
+// replayedPerLock take about as long as a batch of the log does.
+const replayedPerLock = 512
+
+// observe returns what tells o of the coflows that it inherits. Entries are applied meanwhile.
+func (m *stateMachine) observe(o observer) (replay func()) {
 	defer m.lock()()
 	m.observer = o
-	m.registry.Replay(o)
+	rest := m.registry.BeginReplay(o)
+	return func() {
+		rest.Sort()
+		for rest.Len() > 0 {
+			unlock := m.lock()
+			m.registry.ContinueReplay(&rest, replayedPerLock)
+			unlock()
+			runtime.Gosched() // Otherwise this goroutine would have the lock again before the log's had woken.
+		}
+	}
 }
 
 func (m *stateMachine) stateOf(id coflow.ID) (s coflow.State) {

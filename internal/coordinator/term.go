@@ -152,15 +152,18 @@ func (c *Coordinator) lead(ctx context.Context, number uint64) {
 	t.backlog.Shards = t.planner.Shards()
 	t.planner.SetBackoff(t.load.begin(len(c.Setup().Hosts)))
 	t.deferReports.Store(t.load.backoff > 0)
-	c.state.observe(t)
+	t.planning.Lock() // Calls go ahead, and reports queue, until the planner has been told all that it inherits.
+	replay := c.state.observe(t)
 	context.AfterFunc(ctx, t.waiters.failAll)
 	t.replica.Submit(replica.Proposal{Entry: registry.Encode(t.Setup().Protocol(), wallTime(), t.reserve), First: true, Done: func(any, error) {}})
-	t.setTicketClock()
 	t.ready = clock.Now()
 	t.intake.noteSaved(t.ready)
 	c.install(t)
 	c.agentServer.Lead(c.Setup().Life(), epoch, number)
 	c.log.Info("leading", "term", number, "prepared_in", t.ready-t.began)
+	replay()
+	t.setTicketClock()
+	t.planning.Unlock()
 
 	t.workers.Go(func() { t.renewLeases(epoch) })
 	t.workers.Go(t.checkpoint)
@@ -200,7 +203,9 @@ func (t *term) Configure(c plan.Cluster) {
 }
 
 func (t *term) Started(s plan.Start) {
-	t.noteTurnover()
+	if t.leading() == t { // No home waits for news until then, and a replay has a start for every host.
+		t.noteTurnover()
+	}
 	t.inbox.post(func(p *plan.Planner, _ coflow.Time) { p.Started(s) })
 }
 

@@ -278,7 +278,7 @@ func (r *Registry) dequeue(a *tenantState, c *record) {
 }
 
 func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed plan.Turnover) {
-	c.Turnover = ticketed
+	c.Turnover, c.replays = ticketed, r.replays
 	c.State = coflow.Active
 	c.AdmittedAt = now
 	r.countActive(a, c, +1)
@@ -287,10 +287,8 @@ func (r *Registry) admit(now coflow.Time, a *tenantState, c *record, ticketed pl
 
 // announce tells the observer of an active coflow, which is inherited if it was admitted before the observer came.
 func (r *Registry) announce(c *record, inherited bool) {
-	progress := c.live.progress
-	if !inherited {
-		progress = progress.Clone()
-	}
+	r.bequeath(c)
+	progress := r.sharedProgress(c)
 	progress.Coflow = c.ID
 	r.observer.Admit(plan.Admission{
 		Ticket:    r.setup.Ticket(c.Coflow),

@@ -45,6 +45,8 @@ type mirror struct {
 	unsettled map[coflow.ID]plan.Progress
 	starts    []plan.Start
 	mistakes  []string
+
+	admissions int
 }
 
 func observe(r *Registry) *mirror {
@@ -73,6 +75,7 @@ func (m *mirror) Admit(a plan.Admission) {
 	_, again := m.active[id]
 	m.expect(!again && m.ended[id] == 0 && a.Ticket.Weight == m.cluster.Weights[a.Ticket.Tenant], "admitted", id)
 	m.active[id] = a
+	m.admissions++
 }
 
 func (m *mirror) Seal(id coflow.ID, s coflow.Seal) {

@@ -62,6 +62,7 @@ type record struct {
 	digest    uint64       // of the seal. It tells a retry from a different seal after the seal itself has been dropped.
 	live      *liveState   // nil once ended
 	snapshots uint64       // No snapshot shares the lists of its progress while the registry has had this many.
+	replays   uint64       // The observer knows of it while the registry has had this many.
 	charged   *ledgerRow   // where its last bytes went, if that is known
 	openBytes coflow.Bytes // of its progress, or 0 if that is not known
 
@@ -142,6 +143,7 @@ func (endings End) apply(r *Registry, now coflow.Time) (Coflow, error) {
 }
 
 func (r *Registry) end(now coflow.Time, c *record, e plan.Ending) {
+	r.bequeath(c)
 	a := r.tenants[c.Tenant]
 	r.countLists(c, -1)
 	if c.State == coflow.Active {

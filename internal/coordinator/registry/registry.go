@@ -8,7 +8,7 @@
 // bytes in usage.go, and the operator's settings in setup.go. The leader's planner follows the changes as an Observer.
 //
 // A Registry reads no clock and depends on no map's order, so the same commands with the same times give the same
-// state on every member. Reads may overlap, but Apply, Replay, Search and List must each run alone.
+// state on every member. Reads may overlap, but Apply, each step of a replay, Search and List must each run alone.
 //
 // The reasons are in journal/decisions/admission.md, journal/decisions/late-requests.md and journal/decisions/a-cheap-log.md.
 package registry
@@ -17,8 +17,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -74,6 +72,7 @@ type Registry struct {
 	usedBatches   []UsedBatch // by host. Snapshots share the list.
 	observer      Observer
 	snapshots     uint64 // how many have been taken
+	replays       uint64 // how many have begun
 }
 
 // A tenantState holds one tenant's coflows.
@@ -111,27 +110,6 @@ func New() *Registry {
 // Apply carries out a command at the time that its proposer gave it, and returns the coflow that it was about, if
 // any. An error means that nothing changed, except after a Fence.
 func (r *Registry) Apply(now coflow.Time, c Command) (Coflow, error) { return c.apply(r, now) }
-
-// Replay tells o the setup and every active coflow, oldest first, then each unsettled count, and from then on every change.
-// It replaces the last observer; nil leaves none.
-func (r *Registry) Replay(o Observer) {
-	r.observer = o
-	if o == nil {
-		r.observer = noObserver{}
-		return
-	}
-	r.snapshots++ // Every call waits for a new leader to get this far, so the observer shares the lists of progress as a snapshot does.
-	o.Configure(r.cluster())
-	for _, s := range r.sortedStarts() {
-		o.Started(s)
-	}
-	for _, c := range slices.SortedFunc(maps.Values(r.live), byID) {
-		if c.State == coflow.Active {
-			r.announce(c, true)
-		}
-	}
-	r.announceUnsettled()
-}
 
 // Setup returns what the operator has set. It never changes, so it may be read while commands are applied.
 func (r *Registry) Setup() *Setup { return r.setup }

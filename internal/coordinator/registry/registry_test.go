@@ -3,9 +3,11 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -435,6 +437,41 @@ func TestLaterCheckpointsLeaveWhatWasReplayedAsItIs(t *testing.T) {
 	for _, p := range []plan.Progress{replayed.active[active].Progress, replayed.unsettled[ended]} {
 		if p.Marks[0].Bytes != 5 || p.Sinks[0].Sum != 5 {
 			t.Errorf("the observer now has %+v", p)
+		}
+	}
+}
+
+func TestCommandsMayComeBetweenTheStepsOfAReplay(t *testing.T) {
+	for steps := range 8 {
+		r := newCurrentCluster(t)
+		var ids []coflow.ID
+		for i := range 7 {
+			ids = append(ids, apply(t, r, 0, Register{Name: fmt.Sprint(i), Arrival: 1}).ID)
+		}
+		apply(t, r, 0, Cancel{Coflow: ids[6]})
+		observe(r) // An earlier term has been told of all.
+		m := observe(New())
+		rest := r.BeginReplay(m)
+		rest.Sort()
+		r.ContinueReplay(&rest, steps)
+		apply(t, r, 0, Seal{Coflow: ids[1], Seal: coflow.Seal{Flows: coflow.FirstFlows(1)}})
+		apply(t, r, 0, Seal{Coflow: ids[2], Seal: coflow.Seal{Received: true}})
+		apply(t, r, 0, Cancel{Coflow: ids[4]})
+		fresh := apply(t, r, 0, Register{Name: "fresh", Arrival: 1}).ID
+		for rest.Len() > 0 {
+			r.ContinueReplay(&rest, 1)
+		}
+		want := []coflow.ID{ids[0], ids[1], ids[3], ids[5], fresh}
+		if got := slices.Sorted(maps.Keys(m.active)); !slices.Equal(got, want) || len(m.mistakes) > 0 || len(m.sealed) != 1 || len(m.unsettled) != 1 {
+			t.Errorf("after %d steps the observer has %+v", steps, m)
+		}
+		for id, a := range m.active {
+			if a.Inherited != (id != fresh) {
+				t.Errorf("after %d steps coflow %d comes as %+v", steps, id, a)
+			}
+		}
+		if m.admissions != len(ids) {
+			t.Errorf("after %d steps it has heard of %d active coflows", steps, m.admissions)
 		}
 	}
 }

@@ -128,6 +128,7 @@ func (s Seal) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	if err != nil || c == nil {
 		return found, err
 	}
+	r.bequeath(c)
 	before := c.live.callers
 	r.countLists(c, -1)
 	if r.hasOlderEndings() {

@@ -2,9 +2,7 @@ package registry
 
 import (
 	"iter"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
@@ -69,14 +67,6 @@ func (r *Registry) Rising(by Caller) iter.Seq[Coflow] {
 				}
 			}
 		}
-	}
-}
-
-// announceUnsettled tells a new observer of them.
-func (r *Registry) announceUnsettled() {
-	for _, c := range slices.SortedFunc(maps.Values(r.unsettled), byID) {
-		ticket := coflow.Ticket{Coflow: c.ID, Tenant: c.Tenant}
-		r.observer.Admit(plan.Admission{Ticket: ticket, Progress: c.live.progress, Inherited: true, Ended: true})
 	}
 }
 
