@@ -121,18 +121,18 @@ func (c call) write(command registry.Command, done reply) {
 
 // submit sends registrations through the intake, and with them the seals that must not overtake them.
 func (c call) submit(command registry.Command, done reply) {
-	paced := false
+	submit := func() { c.submitNow(command, done) }
 	switch command := command.(type) {
 	case registry.Register, registry.Redeem:
-		paced = true
+		c.term.intake.pass(submit)
+		return
 	case registry.Seal:
-		paced = c.term.isRedeeming(command.Coflow)
+		if c.term.isRedeeming(command.Coflow) {
+			c.term.intake.follow(submit)
+			return
+		}
 	}
-	if paced {
-		c.term.intake.pass(func() { c.submitNow(command, done) })
-	} else {
-		c.submitNow(command, done)
-	}
+	submit()
 }
 
 func (c call) submitNow(command registry.Command, done reply) {

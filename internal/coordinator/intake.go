@@ -26,6 +26,8 @@ const (
 	mostIntakePerHost, leastIntakePerHost = 2, 0.1
 	// leastIntakeHosts keeps a small cluster with slow disks from being paced to a trickle.
 	leastIntakeHosts = 10_000
+	// Once nothing lags, the pace doubles in each period, so many times. At its most it would hardly gain on a burst.
+	maxDoublings = 2
 )
 
 // An intake holds back proposals, in order. The bounds on each caller's writes limit it.
@@ -33,21 +35,33 @@ type intake struct {
 	savedUpTo atomic.Int64 // A checkpoint is durable that followed all reports which had come by this time.
 	delay     atomic.Int64 // See plan.Planner.ReportDelay.
 
+	doublings int // belongs to release
+
 	mu      sync.Mutex
 	pacing  bool
-	waiting []func()
+	waiting []heldProposal
+}
+
+type heldProposal struct {
+	submit func()
+	cost   int // in registrations
 }
 
 // pass calls submit, now or later. It never blocks.
-func (in *intake) pass(submit func()) {
+func (in *intake) pass(submit func()) { in.enter(heldProposal{submit, 1}) }
+
+// follow is like pass, for what brings no reports, and only must not overtake a registration.
+func (in *intake) follow(submit func()) { in.enter(heldProposal{submit, 0}) }
+
+func (in *intake) enter(p heldProposal) {
 	in.mu.Lock()
 	held := in.pacing
 	if held {
-		in.waiting = append(in.waiting, submit)
+		in.waiting = append(in.waiting, p)
 	}
 	in.mu.Unlock()
 	if !held {
-		submit()
+		p.submit()
 	}
 }
 
@@ -61,7 +75,13 @@ func (in *intake) release(now coflow.Time, hosts int) (pacing bool) {
 	if byDelay, queues := intakeAt(time.Duration(in.delay.Load()), usualDelay, longestDelay, hosts); queues {
 		most, lags = min(most, byDelay), true
 	}
-	return in.submit(most, lags)
+	if lags {
+		in.doublings = 0
+		return in.submit(most, true)
+	}
+	most <<= in.doublings
+	in.doublings = min(in.doublings+1, maxDoublings)
+	return in.submit(most, false)
 }
 
 // intakeAt returns how many proposals may go in one intakePeriod, and whether that limit holds.
@@ -76,17 +96,20 @@ func (in *intake) submit(most int, lags bool) (pacing bool) {
 	for {
 		in.mu.Lock()
 		pacing = lags || len(in.waiting) > 0
-		due := in.waiting[:min(most, len(in.waiting))]
+		n := 0
+		for ; n < len(in.waiting) && in.waiting[n].cost <= most; n++ {
+			most -= in.waiting[n].cost
+		}
+		due := in.waiting[:n]
 		in.pacing, in.waiting = pacing, in.waiting[len(due):]
 		in.mu.Unlock()
 		if len(due) == 0 {
 			return pacing
 		}
-		for _, submit := range due {
-			submit()
+		for _, p := range due {
+			p.submit()
 		}
 		clear(due)
-		most -= len(due)
 	}
 }
 

@@ -43,6 +43,35 @@ func TestRegistrationsArePacedInOrderWhileTheSavedCountsLag(t *testing.T) {
 	}
 }
 
+// A planned stop had left calls 300 ms behind for three seconds, in which nothing lagged.
+func TestWhatAFailoverHasHeldBackIsGoneSoonInABurst(t *testing.T) {
+	const hosts, arrivals = 10_000, 170 // in a period
+	var in intake
+	offered, passed := 0, 0
+	period := func(lag time.Duration) (pacing bool) {
+		for range arrivals {
+			in.pass(func() { passed++ })
+			in.follow(func() { passed++ })
+			offered += 2
+		}
+		return in.release(lag, hosts)
+	}
+	for range 20 {
+		period(longestLag)
+	}
+	if held := offered - passed; held < 6000 {
+		t.Fatalf("only %d are held back", held)
+	}
+	for periods := 1; period(usualLag / 2); periods++ {
+		if periods == 10 {
+			t.Fatalf("%d are still held back after %v", offered-passed, 10*intakePeriod)
+		}
+	}
+	if passed != offered {
+		t.Errorf("%d of %d have passed", passed, offered)
+	}
+}
+
 func TestRegistrationsArePacedWhileReportsQueueThoughNoCountLags(t *testing.T) {
 	for delay, want := range map[time.Duration]int{usualDelay: 1000, (usualDelay + longestDelay) / 2: 10, time.Hour: 1} {
 		var in intake
