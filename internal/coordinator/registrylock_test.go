@@ -2,12 +2,14 @@ package coordinator_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -89,4 +91,37 @@ func TestAnEnginesSealWaitsForTheRegistrationThatItHasOvertaken(t *testing.T) {
 	if err := seal.Wait(); err != nil || sealed.State != client.Complete {
 		t.Errorf("the seal gives %+v, %v", sealed, err)
 	}
+}
+
+// Only the planner completes a coflow of streams, so it must have been told of each, whether its seal came before the replay did or after.
+func TestANewLeadersPlannerHearsOfEveryCoflowThoughCallsGoAhead(t *testing.T) {
+	t.Parallel()
+	const coflows = 1100 // take several steps
+	c := coordinatortest.New(t, 3, func(c *config.Cluster) { c.Tenants[0].MaxActive = coflows })
+	job, ctx := connect(t, c, c.Tenants[0].Name), patient(t)
+	ids := make([]client.ID, coflows)
+	forAll := func(call func(id *client.ID) error) {
+		t.Helper()
+		var calls errgroup.Group
+		calls.SetLimit(256)
+		for i := range ids {
+			calls.Go(func() error { return call(&ids[len(ids)-1-i]) })
+		}
+		if err := calls.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	forAll(func(id *client.ID) error {
+		cf, err := job.Register(ctx, client.Registration{})
+		*id = cf.ID
+		return err
+	})
+	slices.Sort(ids)
+	if err := c.Stop(c.Leader(t)); err != nil {
+		t.Fatal(err)
+	}
+	forAll(func(id *client.ID) error {
+		_, err := job.SealAndWait(ctx, *id, client.FirstFlows(0))
+		return err
+	})
 }
