@@ -184,7 +184,8 @@ func (c call) explainForgotten(ctx context.Context, q history.Query, notFound er
 	page := c.findRecord(ctx, q)
 	if len(page.Records) == 0 {
 		_, mayLack := explain.ShowGaps(page)
-		return nil, fmt.Errorf("%w. The history has no record of it either, but a tiny coflow is only in its application's sum. %s", notFound, mayLack)
+		why := "The history has no record of it either, but a tiny coflow is only in its application's sum. " + mayLack
+		return nil, fmt.Errorf("%w. %s", notFound, strings.TrimSpace(why))
 	}
 	r := page.Records[0]
 	e := explain.Evidence{By: c.by, Setup: c.term.Setup(), Summary: c.term.monitoring.summary.Load(), Record: r}

@@ -92,6 +92,7 @@ func (e *External) refresh(now coflow.Time) {
 	e.more = waits
 	p.gate.Align(&e.gated, e.offset, e.segment)
 	p.setBacklogged(now, &e.flow, waits)
+	p.setHeld(now, &e.flow, waits)
 	p.gate.SetWaiting(&e.gated, gate.NeedGrant, waits)
 }
 
