@@ -5,6 +5,9 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
@@ -19,19 +22,24 @@ import (
 
 // A billing is what the next commit must have.
 type billing struct {
-	due         map[coflow.Source]coflow.Bytes // The book gets these only with the commit.
-	isOpen      bool                           // The kernel has been taken over.
-	hasNewBills bool
-	bookVersion uint64 // as of the last commit
-	external    []externalBill
+	due          map[coflow.Source]coflow.Bytes // The book gets these only with the commit.
+	isOpen       bool                           // The kernel has been taken over.
+	hasNewBills  bool
+	bookVersion  uint64            // as of the last commit
+	setupVersion wire.SetupVersion // likewise
+	external     []externalBill
 }
 
-// A keptBook is the kernel's copy of the book of usage.
+// A keptBook is the kernel's copy of the book of usage, and of the host's setup.
 type keptBook struct {
 	Cluster string
 	Host    coflow.Host
 	usage.Kept
 	External []externalBill `json:",omitempty"`
+
+	// The kernel's floor has gone by this setup, and an agent with an old disk must not undo that.
+	Setup      host.Setup
+	Configured config.Rate // the capacity in the configuration at the time
 }
 
 // bill must run when a claim's inbound flow finishes.
@@ -153,15 +161,16 @@ func (c *connection) billLast() {
 // commitBills must come before each step, whose report may name a batch of the book.
 func (s *Service) commitBills() {
 	b, book := &s.billing, s.locked.Core().Book()
-	if !b.hasNewBills && b.bookVersion == book.Version() {
+	setup := s.locked.Core().Setup()
+	if !b.hasNewBills && b.bookVersion == book.Version() && b.setupVersion == setup.Version {
 		return
 	}
 	for source, n := range b.due {
 		book.AddUsed(source.Tenant, source.Application, n)
 	}
 	clear(b.due)
-	b.hasNewBills, b.bookVersion = false, book.Version()
-	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep(), b.external}) // Strings and numbers cannot fail.
+	b.hasNewBills, b.bookVersion, b.setupVersion = false, book.Version(), setup.Version
+	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep(), b.external, setup, s.node.Self.Capacity}) // Strings and numbers cannot fail.
 	s.kernel.CommitBills(text)
 	if s.external != nil {
 		s.external.settleBills()
@@ -176,5 +185,8 @@ func (s *Service) restoreBook() {
 		s.locked.Core().RestoreUsage(clock.Now(), kept.Kept)
 		s.locked.Core().Book().DoubtEarlierAgent(kept.DoubtsEarlier)
 		s.billing.external = kept.External
+		if kept.Configured == s.node.Self.Capacity {
+			s.locked.Core().Learn(clock.Now(), kept.Setup)
+		}
 	}
 }

@@ -80,6 +80,9 @@ func (m *machine) renewHeartbeat() {
 	}
 	k.connections = max(len(k.sockets), 1)
 	k.floor = m.core.Kernel.Floor()
+	if len(k.sockets) > 0 {
+		k.setup = m.core.Setup()
+	}
 	k.expires = m.local + heartbeat
 }
 
@@ -295,6 +298,7 @@ func (m *machine) endClaim(s *socket) {
 func (m *machine) restoreClaims() {
 	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
 	m.core.Kernel.Use(&m.kernel)
+	m.core.Learn(m.local, m.kernel.setup)
 	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {
 		s.claim, s.terms = claim{mark: s.mark, ended: s.ended}, lane.Terms{}

@@ -256,7 +256,7 @@ func (m *machine) expireGrants(s *socket) {
 	if !m.isAtFloor(s) || s.floor.expiredAt >= m.floorBegins(s) {
 		return
 	}
-	s.floor.expiredAt = m.floorBegins(s)
+	s.floor.expiredAt, s.floor.lastPaidAt = m.floorBegins(s), max(s.floor.lastPaidAt, 1)
 	kept := s.moved + segment*3/2
 	s.limits[lane.Send] = min(s.limits[lane.Send], kept)
 	if max(s.limits[lane.Ask], s.limits[lane.Credit]) > kept {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
@@ -31,6 +32,7 @@ type kernel struct {
 	expires    coflow.Time // The agent counts as absent from then on.
 	floor      lane.Floor
 	floorPorts [2]floorPort
+	setup      host.Setup // An agent that has had connections leaves this to the next.
 
 	connections    int
 	use            lane.FloorUse

@@ -48,6 +48,10 @@ func (s *creditScheduler) lookIn(now coflow.Time, in *Inbound) {
 	}
 	l := in.lane
 	was := s.lanes.look(now, &in.flow)
+	if was == (lane.State{}) && !l.InBand && l.FloorUntil > 0 && l.Raise(lane.Credit, l.Limits[lane.Credit], min(l.Limits[lane.Credit], l.Moved)) {
+		// Without signals the floor has opened every lane's window unasked. Relayed together, all that credit would be used at once.
+		s.lanes.look(now, &in.flow)
+	}
 	moved := l.Moved > was.Moved
 	if moved || l.Limits[lane.Ask] != was.Limits[lane.Ask] {
 		in.askedAt = now
