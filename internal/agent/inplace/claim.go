@@ -352,6 +352,7 @@ func (c *connection) begin(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 func (cl *claim) start() {
 	cl.sender = &sender{claim: cl, awaits: true}
 	cl.conn.serial = cl.Serial
+	cl.followCap()
 }
 
 // A claimName is how the other host refers to a claim. Its addresses alone may be a newer connection's too.

@@ -228,6 +228,9 @@ func (c *connection) check() {
 		c.refreshAt = now + refreshPeriod
 		c.Refresh()
 		c.followTenant()
+		if cl := c.current(); cl != nil {
+			cl.followCap()
+		}
 		c.mustReset = c.mustReset || slices.ContainsFunc(c.claims, (*claim).awaitsRemovedHost)
 	}
 	for _, cl := range c.claims {

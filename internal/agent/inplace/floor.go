@@ -91,10 +91,14 @@ func (c *connection) keepFloor(st clamp.State) {
 	c.beginFloor(st, locked.Now())
 	c.noteFloorUse(st)
 	if f := c.floor; st.Sent != f.sent || st.Received != f.received {
-		f.sent, f.received, f.movedAt = st.Sent, st.Received, locked.Now()
 		if cl != nil {
 			locked.Core().Coflows.MovedAtFloor(locked.Now(), cl.ticket)
 		}
+		if cl != nil && !f.isLetGo {
+			locked.Core().Kernel.MovedAtFloor(locked.Now(), cl.ticket, coflow.Egress, coflow.Bytes(st.Sent.Since(f.sent)))
+			locked.Core().Kernel.MovedAtFloor(locked.Now(), cl.ticket, coflow.Ingress, coflow.Bytes(st.Received.Since(f.received)))
+		}
+		f.sent, f.received, f.movedAt = st.Sent, st.Received, locked.Now()
 	}
 	if cl != nil {
 		c.letGo(!c.InBand() && cl.isPeerBare())
@@ -103,6 +107,11 @@ func (c *connection) keepFloor(st clamp.State) {
 	if !c.floor.isLetGo {
 		c.driveFloor(st)
 	}
+}
+
+// followCap tells the kernel whether the claim's tenant has a cap.
+func (cl *claim) followCap() {
+	cl.conn.SetCapped(cl.conn.service.locked.Core().Kernel.HasCap(cl.ticket.Tenant))
 }
 
 func (c *connection) beginFloor(st clamp.State, from coflow.Time) {

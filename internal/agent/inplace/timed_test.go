@@ -12,6 +12,8 @@ import (
 
 // timedTests hold a delay or a rate to a limit. On a crowded machine they measure the machine.
 var timedTests = []func(*testing.T){
+	TestACapHoldsWhileAPeersAgentIsDown,
+	TestACapLowersOnlyItsOwnTenantsFloor,
 	TestAClaimHoldsFromTheMomentThatItReturns,
 	TestACoflowMovesBesideManyConnectionsWithLargeUnits,
 	TestAConnectionInPlaceMovesSoonAfterACut,

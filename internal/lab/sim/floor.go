@@ -54,6 +54,7 @@ type floorLane struct {
 	tally                                   floorTally // It is nil until the lane meets the floor.
 	paidTo, lastPaidAt, hungryIn, expiredAt coflow.Time
 	noted                                   coflow.Bytes // It had moved so much at the last sweep.
+	uncapped                                bool
 }
 
 type floorPort struct {
@@ -84,6 +85,9 @@ func (m *machine) noteFloorUse(s *socket) {
 		return
 	}
 	k.use.Connections++
+	if m.running() {
+		m.core.Kernel.MovedAtFloor(m.local, m.ticketOf(s), s.side, moved)
+	}
 	if m.now < s.busyUntil {
 		k.busy++
 	}
@@ -103,7 +107,7 @@ func (p *floorPort) hungryLanes(now coflow.Time) coflow.Bytes {
 		}
 		p.period, p.hungry = period, 0
 	}
-	return max(p.hungry, p.wereHungry, 1)
+	return max(p.hungry, p.wereHungry)
 }
 
 func (p *floorPort) noteHunger(f *floorLane) {
@@ -153,6 +157,30 @@ func (m *machine) wholeFloor(side coflow.Side) coflow.Bytes {
 		return m.kernel.floor.Port
 	}
 	return m.kernel.floor.Beside[side]
+}
+
+func (m *machine) wholeCap(side coflow.Side) coflow.Bytes {
+	if m.local > m.kernel.expires {
+		return m.kernel.floor.Capped
+	}
+	return m.kernel.floor.CappedBeside[side]
+}
+
+func (m *machine) groupOf(s *socket) *floorPort {
+	if s.floor.uncapped {
+		return &m.kernel.floorPorts[s.side]
+	}
+	return &m.kernel.cappedPorts[s.side]
+}
+
+func (m *machine) shareOfFloor(s *socket) coflow.Bytes {
+	k, paced := &m.kernel, func(n coflow.Bytes) coflow.Bytes { return n * coflow.Bytes(floorPace) / coflow.Bytes(portPace) }
+	others, held, whole := k.floorPorts[s.side].hungryLanes(m.local), k.cappedPorts[s.side].hungryLanes(m.local), paced(m.wholeFloor(s.side))
+	share := min(paced(m.wholeCap(s.side))/max(held, 1), whole/max(others+held, 1))
+	if s.floor.uncapped {
+		share = (whole - held*share) / max(others, 1)
+	}
+	return max(min(k.floor.Flow, share), 1)
 }
 
 func (m *machine) portRoom(side coflow.Side, smallest coflow.Bytes) coflow.Bytes {
@@ -211,15 +239,14 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	if f.tally == nil {
 		f.tally = make(floorTally, laneTicks)
 	}
-	port, lately, whole := &k.floorPorts[s.side], f.tally.paidLately(now), m.wholeFloor(s.side)
-	share := max(min(k.floor.Flow, whole*coflow.Bytes(floorPace)/coflow.Bytes(portPace)/port.hungryLanes(now)), 1)
+	group, lately, whole, share := m.groupOf(s), f.tally.paidLately(now), m.wholeFloor(s.side), m.shareOfFloor(s)
 
 	ahead := min(shareOver(share, floorAhead), mostReach)
 	if stage == lane.Credit && !s.inBand {
 		ahead = min(ahead, whole/coflow.Bytes(max(k.connections, 1))/8+min(lately, 2*segment))
 	}
 	if stage == lane.Ask && now+floorAhead-max(f.paidTo, m.floorBegins(s)) < shareTime(share, min(to-from, segment)) {
-		port.noteHunger(f)
+		group.noteHunger(f)
 		return
 	}
 	wanted, inHand := min(to, s.moved+segment+ahead)-from, from-s.moved
@@ -233,17 +260,27 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	}
 
 	smallest := max(min(wanted, segment, k.floor.Flow, whole), 1)
+	room := k.floor.Flow - lately
+	if !f.uncapped {
+		if group.tally == nil {
+			group.tally = make(floorTally, portTicks)
+		}
+		smallest, room = max(min(smallest, m.wholeCap(s.side)), 1), min(room, m.wholeCap(s.side)-group.tally.paidLately(now))
+	}
 	f.paidTo = max(f.paidTo, m.floorBegins(s), now-max(floorDepth, shareTime(share, smallest)))
 	due, n := min(wanted, shareOver(share, now-f.paidTo)), coflow.Bytes(0)
 	if due == wanted || due >= smallest && now-f.paidTo >= floorStep {
-		n = m.takeFloor(s.side, min(due, k.floor.Flow-lately), smallest)
+		n = m.takeFloor(s.side, min(due, room), smallest)
+		if !f.uncapped {
+			group.tally.add(n, now)
+		}
 		f.paidTo += shareTime(share, n)
 		if n < due {
 			f.paidTo = max(f.paidTo, now-max(2*floorStep, shareTime(share, smallest)))
 		}
 	}
 	if n < wanted {
-		port.noteHunger(f)
+		group.noteHunger(f)
 	}
 	if n > 0 {
 		f.tally.add(n, now)

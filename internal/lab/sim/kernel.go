@@ -27,12 +27,12 @@ type kernel struct {
 	changed  []*socket                  // since the agent last collected them
 	prompted []*socket                  // in this step
 
-	budgets    [lane.Stages]budget
-	lendsUntil coflow.Time
-	expires    coflow.Time // The agent counts as absent from then on.
-	floor      lane.Floor
-	floorPorts [2]floorPort
-	setup      host.Setup // An agent that has had connections leaves this to the next.
+	budgets                 [lane.Stages]budget
+	lendsUntil              coflow.Time
+	expires                 coflow.Time // The agent counts as absent from then on.
+	floor                   lane.Floor
+	floorPorts, cappedPorts [2]floorPort
+	setup                   host.Setup // An agent that has had connections leaves this to the next.
 
 	connections    int
 	use            lane.FloorUse

@@ -2,14 +2,17 @@ package gate
 
 // A cap is a token bucket for a tenant or a department, which all its bytes pay. While that is empty, its large coflows wait
 // outside the gate's queues. Small ones may overdraw it a little, and probes always pass. No kernel grants such a tenant's bytes
-// by itself, since it knows no buckets but the port's.
+// by itself, since it knows no buckets but the port's. The floor's bytes pay once they have moved.
 //
 // Invariant: but for probes, no second holds more than the cap's rate over that second, capDepth, capOverdraft and capFrame.
 
 import (
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A hold says which of a tenant's flows wait for its cap.
@@ -73,15 +76,41 @@ func (g *Gate) chargeCaps(now coflow.Time, f *Flow, n coflow.Bytes) {
 		t.uplinkCap.take(now, n)
 		g.followUplinkHold(t, was)
 	}
+	g.takeFromCaps(now, t, n)
+	if max(t.hold, t.uplinkCap.hold) != holdNone {
+		t.heldAt = now
+	}
+}
+
+func (g *Gate) takeFromCaps(now coflow.Time, t *tenant, n coflow.Bytes) {
 	t.cap.take(now, n)
 	t.department.cap.take(now, n)
 	if max(t.cap.hold, t.department.cap.hold) > t.hold {
 		g.holdsTenants = true
 		g.followHolds(t.department)
 	}
-	if max(t.hold, t.uplinkCap.hold) != holdNone {
-		t.heldAt = now
-	}
+}
+
+// ChargeCapsForFloor follows bytes that a kernel has paid a tenant with a cap.
+func (g *Gate) ChargeCapsForFloor(now coflow.Time, ticket coflow.Ticket, n coflow.Bytes) {
+	t := g.tenant(ticket)
+	t.seenAt, t.department.flooredAt = max(t.seenAt, now), now
+	g.takeFromCaps(now, t, n)
+}
+
+// SharesCapWithFloor reports whether a cap has lately held back this gate's grants, and has been charged for the floor.
+func (g *Gate) SharesCapWithFloor(now coflow.Time) bool {
+	const lately = time.Second // A probe comes within this time, even if the floor takes the whole cap.
+	return slices.ContainsFunc(g.tenants, func(t *tenant) bool {
+		at := min(t.heldAt, t.department.flooredAt)
+		return at != 0 && now-at <= lately
+	})
+}
+
+// HasCap reports whether a tenant or its department has one.
+func (g *Gate) HasCap(id coflow.Tenant) bool {
+	terms := g.terms.Tenants.Of(id)
+	return g.terms.Rules.Promises() && policy.LowerCap(terms.Team.Cap.Of(g.terms.Capacity), terms.Department.Bounds.Cap.Of(g.terms.Capacity)) > 0
 }
 
 // refundCaps follows the return of such a grant.

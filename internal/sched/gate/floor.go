@@ -92,10 +92,10 @@ func (g *Gate) keepPaused(f *Flow) {
 	}
 }
 
-// LeaveToKernel says until when a kernel's floor has used up what a lane may have without a lease.
+// LeaveToKernel says until when a kernel's floor has used up what a lane may have without a lease, or under a cap.
 func (g *Gate) LeaveToKernel(f *Flow, until coflow.Time) {
 	f.kernelsUntil = until
-	if g.terms.Floor && !f.paused {
+	if (g.terms.Floor || f.Capped()) && !f.paused {
 		g.keepPaused(f)
 		g.refresh(f)
 	}
@@ -109,7 +109,7 @@ func (g *Gate) unpause(now coflow.Time) coflow.Time {
 		if f.Joined() {
 			until = max(until, f.kernelsUntil)
 		}
-		f.paused = until > now && g.terms.Floor
+		f.paused = until > now && (g.terms.Floor || f.Capped())
 		if f.paused {
 			next = min(next, until)
 		} else if f.Joined() {

@@ -55,8 +55,9 @@ type department struct {
 	bounds coflow.Bounds
 	teams  []*tenant
 
-	fair policy.Department
-	cap  capBucket
+	fair      policy.Department
+	cap       capBucket
+	flooredAt coflow.Time // when a cap of one of its teams last paid for the floor, or 0
 	allowanceAccount
 }
 

@@ -28,9 +28,12 @@ type floorFund struct {
 	kept   coflow.Bytes // The gate keeps this much room for the funds,
 	credit coflow.Bytes // and this much for credit that it does not follow.
 	demand coflow.Bytes // It rises at once, and falls within a few rounds.
+
+	sharesCap bool // The gate grants from a cap that the floor pays from too.
 }
 
-// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the lowest cap and the slowest uplink bound it all.
+// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the slowest uplink bounds it all, and the lowest
+// cap all that may have one.
 func (k *Kernel) Floor() lane.Floor {
 	flow, port := gate.FloorLimits(k.terms.Capacity(), k.terms.Rules().Slice)
 	for _, uplink := range []coflow.Rate{k.egress.paths.Uplink.Rate(), k.estimatedUplink} {
@@ -38,11 +41,14 @@ func (k *Kernel) Floor() lane.Floor {
 			port = min(port, half)
 		}
 	}
-	port = min(port, k.egress.gate.LowestCap().Over(lane.FloorWindow), k.ingress.gate.LowestCap().Over(lane.FloorWindow))
-	floor := lane.Floor{Flow: flow, Port: port}
+	floor := lane.Floor{Flow: flow, Port: port, Capped: min(k.egress.gate.LowestCap(), k.ingress.gate.LowestCap()).Over(lane.FloorWindow)}
 	for side, p := range k.lanePorts() {
 		unused := k.funds[side].credit + p.held() - p.live
 		floor.Beside[side] = min(port, max(k.roomForFloor()-unused, k.roomForFloor()/8))
+		floor.CappedBeside[side] = floor.Capped
+		if k.funds[side].sharesCap { // The floor would otherwise leave the tenant's other flows nothing.
+			floor.CappedBeside[side] /= 2
+		}
 	}
 	return floor
 }
@@ -63,6 +69,7 @@ func (k *Kernel) FundFloor(now coflow.Time, payer lane.FloorPayer, use lane.Floo
 	for side, p := range k.lanePorts() {
 		fund := &k.funds[side]
 		paid := payer.CollectFloor(coflow.Side(side))
+		fund.sharesCap = use.Connections > 0 && p.gate.SharesCapWithFloor(now)
 		if paid == 0 && fund.kept == 0 && use.Connections == 0 {
 			continue
 		}
@@ -76,6 +83,16 @@ func (k *Kernel) FundFloor(now coflow.Time, payer lane.FloorPayer, use lane.Floo
 		}
 		p.gate.KeepFloorRoom(fund.kept, fund.credit)
 		payer.FundFloor(coflow.Side(side), k.freeRoom(now, p, fund.kept))
+	}
+}
+
+// HasCap reports whether a tenant's bytes count towards one.
+func (k *Kernel) HasCap(tenant coflow.Tenant) bool { return k.egress.gate.HasCap(tenant) }
+
+// MovedAtFloor charges a tenant's caps for bytes that a connection has moved while it was left to the floor.
+func (k *Kernel) MovedAtFloor(now coflow.Time, t coflow.Ticket, side coflow.Side, n coflow.Bytes) {
+	if n > 0 && k.HasCap(t.Tenant) {
+		k.lanePorts()[side].gate.ChargeCapsForFloor(now, t, min(n, k.Floor().Capped)) // Any more moved while this agent was away.
 	}
 }
 

@@ -14,6 +14,10 @@ type Floor struct {
 	Flow   coflow.Bytes    // to one lane
 	Port   coflow.Bytes    // to all, while this host's own agent is absent
 	Beside [2]coflow.Bytes // to all, by side, while that is present, and its gates share the port
+
+	// These two are Port and Beside for all lanes together whose tenants have a cap, or are not known.
+	Capped       coflow.Bytes
+	CappedBeside [2]coflow.Bytes
 }
 
 // A FloorPayer is the part of a kernel that pays the Floor. While its agent is present, it pays only from funds that the gate has room for.

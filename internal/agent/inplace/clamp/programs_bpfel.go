@@ -61,9 +61,22 @@ type bpfAgent struct {
 		_      structs.HostLayout
 		Flow   int64
 		Port   int64
+		Capped int64
 		Unheld uint64
 	}
 	FloorPorts [2]struct {
+		_          structs.HostLayout
+		Tally      [64]uint64
+		Paid       int64
+		FundedTo   int64
+		Collected  int64
+		Beside     int64
+		PaidTo     int64
+		Period     uint64
+		Hungry     uint32
+		WereHungry uint32
+	}
+	CappedPorts [2]struct {
 		_          structs.HostLayout
 		Tally      [64]uint64
 		Paid       int64
@@ -188,7 +201,7 @@ type bpfLanes struct {
 	TheirOwner   uint64
 	TheirLabel   uint64
 	Label        uint32
-	Spare        uint32
+	Uncapped     uint32
 	ServedAt     [3]uint32
 	Unused       uint32
 	FloorFrom    uint64

@@ -78,7 +78,7 @@ struct floor_port {
 
 // This, with each port's beside, is a lane.Floor. A host that is unheld holds nothing back in its place.
 struct floor_terms {
-	__s64 flow, port;
+	__s64 flow, port, capped;
 	__u64 unheld;
 };
 
@@ -106,7 +106,7 @@ struct lanes {
 	// The high half is the peer's last label. With LABEL_IS_NEW, no agent has its claim yet, and the program had written up to the low half.
 	__u64 their_label;
 	__u32 label;
-	__u32 spare;
+	__u32 uncapped; // An agent has found that the connection's tenant has no cap.
 	__u32 served_at[STAGES], unused; // The kernel last raised each limit then, in units of 1,024 ns.
 
 	__u64 floor_from; // The agent has left the connection to the floor at this time, unless it is 0.
@@ -229,7 +229,7 @@ struct agent {
 	__u64 lends_until; // The budgets are void from this time on the monotonic clock,
 	__u64 expires;     // and from this one the kernel pays the floor.
 	struct floor_terms floor;
-	struct floor_port floor_ports[SIDES];
+	struct floor_port floor_ports[SIDES], capped_ports[SIDES]; // The second are the parts of the first that caps bound.
 	__u64 probe_port;
 	__u64 unreported;  // So many misses have found their queue full. The high half counts what retired programs have let go.
 	__u32 host, cluster; // These are the host's number, and a hash of the cluster's name.

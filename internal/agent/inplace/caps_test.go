@@ -1,0 +1,59 @@
+package inplace_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+)
+
+const testCap = 0.1 // of a port
+
+func newCappedTestbed(t *testing.T) *testbed {
+	tenants := []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1, Cap: config.PortRate{Part: testCap}}, {Name: evader, Weight: 1}}
+	return newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 3, Tenants: tenants})
+}
+
+func (b *testbed) floodTo(host int, cf client.Coflow) *stream {
+	p := b.claim(b.connect(0, host), cf)
+	return flood(p.client, p.server)
+}
+
+// OU5. Host 0's kernel pays one connection the floor, and its gate grants the other.
+func TestACapHoldsWhileAPeersAgentIsDown(t *testing.T) {
+	testenv.Long(t)
+	b := newCappedTestbed(t)
+	streams := []*stream{b.floodTo(1, b.register()), b.floodTo(2, b.register())}
+	b.await(10*coflow.KB, streams...)
+	b.inject(fault.KillAgent, 2)
+	for range 10 {
+		if times := b.loads(time.Second)[0][coflow.Egress] / testCap; times > 1.15 { // The load has headers and signals too.
+			t.Fatalf("the tenant has sent %.2f times its cap", times)
+		}
+	}
+	for _, s := range streams {
+		b.awaitRate(testCap/4, testCap, s)
+	}
+}
+
+// OU7.
+func TestACapLowersOnlyItsOwnTenantsFloor(t *testing.T) {
+	testenv.Long(t)
+	b := newCappedTestbed(t)
+	capped := []*stream{b.floodTo(1, b.register()), b.floodTo(2, b.register())}
+	free := b.floodTo(1, must(b.Client(evader, 0).Register(b.ctx, client.Registration{Entrances: []string{"h0"}})))
+	b.await(10*coflow.KB, append(capped, free)...)
+	b.inject(fault.KillAgent, 0)
+	b.awaitRate(0.8*floorOfFlow, 1.05*floorOfFlow, free)
+	b.awaitRate(testCap/2, testCap, capped...)
+	b.finish(free)
+	if load := b.loads(2 * time.Second)[0][coflow.Egress]; load > testCap*withSignals*1.05 {
+		t.Errorf("the capped tenant took %.3f of the port", load)
+	}
+}
