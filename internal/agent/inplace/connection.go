@@ -40,6 +40,7 @@ type connection struct {
 	refreshAt   coflow.Time
 	destroyAt   coflow.Time // This is 0 until the first reset.
 	mustReset   bool        // The coflow has ended badly, its ticket is revoked, its peer is lost, or the tenant has too many connections.
+	resetsPeer  bool        // No agent there knows the connection, so this host must reset the other socket too.
 	isHalfOpen  bool        // The other agent says that its socket is lost. Nothing more is sent, since no port has room for it.
 	hadAbort    bool        // One of its claims was aborted.
 	wasKept     bool        // Its slot has had claims before.
@@ -95,7 +96,7 @@ func (c *connection) reconcile() {
 		}
 	}
 	running := !c.mustReset && !c.isHalfOpen && !c.AwaitsPeer() && !st.Has(clamp.Gone)
-	if running && c.interception != notIntercepted && c.current() == nil {
+	if running && c.interception != notIntercepted && c.current() == nil && !c.awaitsHosts() {
 		c.claimForUser()
 	}
 	c.setMode()
@@ -178,7 +179,12 @@ func (c *connection) voidStrayGrants(st clamp.State) {
 
 // isKeptShut reports whether the connection must not run free although it has no claim.
 func (c *connection) isKeptShut() bool {
-	return c.mustReset || c.isHalfOpen || c.AwaitsPeer() || c.awaitsClaim() || c.service.locked.Now() < c.heldUntil
+	return c.mustReset || c.isHalfOpen || c.AwaitsPeer() || c.awaitsClaim() || c.awaitsHosts() || c.service.locked.Now() < c.heldUntil
+}
+
+// awaitsHosts reports whether a new agent could not yet tell an intercepted connection from one that leaves the cluster.
+func (c *connection) awaitsHosts() bool {
+	return c.interception != notIntercepted && c.service.wheel.sweep == 0
 }
 
 // setMode has the kernel hold the connection for as long as a claim is current or has bytes that wait for grants.

@@ -176,6 +176,6 @@ func (cl *claim) noteRefusal(why error) {
 	c.service.welcomes.refusedAt[cl.Peer] = c.service.locked.Now()
 	escapes := errors.Is(why, ErrUnavailable) || errors.Is(why, ErrPort) || errors.Is(why, host.ErrPeerLost) && c.InBand()
 	if cl.isOnlyPromised() && (!escapes || errors.Is(why, errEncrypts)) && !c.State().Has(clamp.Gone) {
-		c.mustReset = true
+		c.mustReset, c.resetsPeer = true, true
 	}
 }

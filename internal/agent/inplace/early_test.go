@@ -382,15 +382,12 @@ func TestAPromisedUploadNeverLeavesForAHostThatHasComeToEncrypt(t *testing.T) {
 	}
 }
 
-// LR1. The client's agent resets only its own end, and the server's has never had the connection.
+// LR1. The server's agent has never had the connection, and the server sends nothing.
 func TestALateRefusalResetsTheServerToo(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LR1", Symptom: "i/o timeout, want a reset", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	p := b.promiseUploadAndEncrypt(true)
+	b.check(p.server.SetKeepAlive(false))
 	b.expectEndedForEncryption(p)
-	p.server.SetReadDeadline(time.Now().Add(2 * time.Second))
 	if _, err := p.server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the server's read returned %v, want a reset", err)
 	}

@@ -411,6 +411,9 @@ func (s *Service) forget(c *connection) {
 	c.leaveFloor()
 	deliver(c.Conn, c.pendingInjections&^destroySocket) // TCP must learn that it is free.
 	c.pendingInjections = 0
+	if c.resetsPeer {
+		c.ResetPeer()
+	}
 	if c.mayKeepSlot() {
 		s.kept.keep(c.Conn)
 	} else {

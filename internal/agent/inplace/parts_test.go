@@ -113,13 +113,14 @@ func TestUsageHasNothingTwiceOfAClaimThatAnAbsentAgentStillHolds(t *testing.T) {
 	t.Parallel()
 	movesLittle(t)
 	const size = 100 * coflow.KB
-	for _, kind := range []fault.Kind{fault.KillAgent} {
+	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent} {
 		t.Run(string(kind), func(t *testing.T) {
 			b := newTestbed(t, intercepting(2))
 			cf := b.register()
 			p := b.claim(b.connect(0, 1), cf)
 			b.exchange(p, size)
 			mend := b.inject(kind, 1)
+			b.inject(fault.KillAgent, 0)() // A paused agent's link would stay up.
 			b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
 			b.exchange(p, size)
 			b.seal(cf)
@@ -131,6 +132,26 @@ func TestUsageHasNothingTwiceOfAClaimThatAnAbsentAgentStillHolds(t *testing.T) {
 			b.expectFinalUsage(cf, 8*size)
 		})
 	}
+}
+
+// The new agent has yet to look up the hosts' addresses when the release comes.
+func TestAConnectionThatIsReleasedAsItsAgentStartsStaysOnTheBill(t *testing.T) {
+	testenv.Long(t)
+	const size = 100 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.exchange(p, size)
+	restart := b.inject(fault.KillAgent, 0)
+	endOutage, resume := b.inject(fault.KillCoordinators, 0), b.inject(fault.PauseAgent, 1) // It then waits longest for their answers.
+	restart()
+	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
+	resume()
+	endOutage()
+	b.check(b.AwaitLeases(b.ctx))
+	b.exchange(p, size)
+	p.close()
+	b.expectFinalUsage(cf, 4*size)
 }
 
 func TestUsageHasWhatAStandingClaimMovesWhileItsAgentsAreDown(t *testing.T) {

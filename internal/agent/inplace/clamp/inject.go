@@ -108,6 +108,9 @@ func (c *Conn) Advertise() {
 	}
 }
 
+// ResetPeer is for a socket that has ended. This host's TCP answers the peer's last ACK with a reset, which fits that peer's window.
+func (c *Conn) ResetPeer() { c.arrive(c.fromPeer(c.lastAck())) }
+
 // EndStream gives the socket its peer's FIN. It must have all the bytes that come before that.
 func (c *Conn) EndStream() {
 	info, err := c.inspect()
@@ -147,14 +150,23 @@ func (c *Conn) UndoBackoff() {
 	}
 }
 
-func (c *Conn) inject(s segment) {
-	c.receive(ipPacket(c.Peer.Addr(), c.Local.Addr(), protocolTCP, s.encode(c.Tuple)))
+func (c *Conn) inject(s segment) { c.receive(c.fromPeer(s)) }
+
+func (c *Conn) fromPeer(s segment) []byte {
+	return ipPacket(c.Peer.Addr(), c.Local.Addr(), protocolTCP, s.encode(c.Tuple))
 }
 
-// receive has an IP packet arrive on the connection's interface, unless the connection has an Obstacle.
+// receive gives an IP packet to the socket, unless that is gone.
 func (c *Conn) receive(packet []byte) {
+	if !c.State().Has(Gone) {
+		c.arrive(packet)
+	}
+}
+
+// arrive has an IP packet arrive on the connection's interface, unless the connection has an Obstacle.
+func (c *Conn) arrive(packet []byte) {
 	index := atomic.LoadUint32(&c.slot.Interface)
-	if _, listed := c.kernel.listed(index); !listed && c.Pod == nil || atomic.LoadUint32(&c.slot.Obstacle) != 0 || c.State().Has(Gone) {
+	if _, listed := c.kernel.listed(index); !listed && c.Pod == nil || atomic.LoadUint32(&c.slot.Obstacle) != 0 {
 		return
 	}
 	frame := make([]byte, ethernetHeader, ethernetHeader+len(packet))
