@@ -6,11 +6,15 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -69,4 +73,33 @@ func TestAnAgentWithNoAPILeavesNoCallerWaitingAtAHeldPort(t *testing.T) {
 		t.Error("the caller got", err)
 	}
 	s.stop("h0")
+}
+
+// OU8. The agent hangs at its saved state, which it reads after the kernel has loaded its programs.
+func TestAnAgentTakesCallersBeforeItHasStarted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	s.allowTunnels()
+	cmd := s.NodeCommand("h0")
+	node, err := config.LoadAgent(config.Overrides{File: cmd.Args[slices.Index(cmd.Args, "--config")+1]})
+	s.must(err)
+	state := filepath.Join(node.Paths.Data, "agent.json")
+	s.must(os.MkdirAll(node.Paths.Data, 0o700))
+	s.must(os.RemoveAll(state))
+	s.must(syscall.Mkfifo(state, 0o600))
+	s.must(s.Node("h0").Start(cmd))
+	disk, err := os.OpenFile(state, os.O_WRONLY, 0) // This returns once the agent reads.
+	s.must(err)
+	defer disk.Close()
+	conn, err := net.Dial("tcp", s.address("h0", tunnelAPIPort))
+	s.must(err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET /v1/hello HTTP/1.0\r\n\r\n")
+	s.must(err)
+	s.must(os.Remove(state))
+	s.must(disk.Close())
+	s.must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	if answer, err := io.ReadAll(conn); !strings.HasPrefix(string(answer), "HTTP/1.0 ") {
+		t.Errorf("the caller got %q and %v", answer, err)
+	}
 }

@@ -51,39 +51,72 @@ type Server struct {
 	standing standingTickets
 }
 
-// Start serves the home, tunnels and the API for a running agent. Where the operator has asked for neither of the last two,
-// it refuses other hosts' tunnels.
-func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Server, error) {
+// A Port is the API's, from before its agent runs. Callers wait in its backlog, and are not refused, while the kernel loads its programs.
+type Port struct {
+	address  *net.TCPAddr
+	listener *net.TCPListener // It is nil if the operator has asked for no API.
+	unwanted *net.TCPListener // systemd may hold another.
+}
+
+// OpenPort takes the port over from systemd, or else opens it.
+func OpenPort(n *config.Node[config.Host]) (*Port, error) {
 	address, err := chooseAddress(n)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, address.IP, log), agent: a, node: n, log: log, address: address, standing: standingTickets{}}
+	held, err := heldPort()
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{address: address, unwanted: held}
+	switch {
+	case len(n.TunnelPorts) == 0 && n.Self.TunnelAPI == "":
+	case held != nil && held.Addr().String() == address.String():
+		p.listener, p.unwanted = held, nil
+	default:
+		if p.listener, err = net.ListenTCP("tcp", address); err != nil {
+			return nil, fmt.Errorf("tunnel API: %w", err)
+		}
+	}
+	return p, nil
+}
+
+// Close is for a port that Start never got. It does no harm after the Server's own.
+func (p *Port) Close() {
+	if p.listener != nil {
+		p.listener.Close()
+	}
+}
+
+// Start opens the port and starts it.
+func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Server, error) {
+	p, err := OpenPort(n)
+	if err != nil {
+		return nil, err
+	}
+	return p.Start(a, inPlace, n, log)
+}
+
+// Start serves the home, tunnels and the API for a running agent. Where the operator has asked for neither of the last two,
+// it refuses other hosts' tunnels.
+func (p *Port) Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host], log *slog.Logger) (*Server, error) {
+	s := &Server{Tunnels: tunnel.Start(a, inPlace, n, p.address.IP, log), agent: a, node: n, log: log, address: p.address, standing: standingTickets{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if err := s.useCoordinators(n.APIAddresses()); err != nil {
+		p.Close()
 		s.Close()
 		return nil, err
 	}
 	s.running.Go(func() { s.followCoordinators(a) })
 	s.home = homes.Start(s.ctx, a, n.Trust, s.client, log)
 	s.running.Go(s.home.Wait)
-	held, err := heldPort()
-	if err != nil {
-		s.Close()
-		return nil, err
+	if p.unwanted != nil {
+		s.turnAway(p.unwanted)
 	}
-	wanted := len(n.TunnelPorts) > 0 || n.Self.TunnelAPI != ""
-	if held != nil && (!wanted || held.Addr().String() != address.String()) {
-		s.turnAway(held)
-		held = nil
-	}
-	if !wanted {
+	if p.listener == nil {
 		return s, nil
 	}
-	if err := s.listen(held); err != nil {
-		s.Close()
-		return nil, fmt.Errorf("tunnel API: %w", err)
-	}
+	s.listen(p.listener)
 	s.running.Go(func() { inPlace.ServePods(s.ctx, s.servePod) })
 	return s, nil
 }
@@ -111,14 +144,8 @@ func chooseAddress(n *config.Node[config.Host]) (*net.TCPAddr, error) {
 	return address, nil
 }
 
-// listen opens the port itself if listener is nil.
-func (s *Server) listen(listener *net.TCPListener) (err error) {
+func (s *Server) listen(listener *net.TCPListener) {
 	s.running.Go(s.keepStandingCurrent)
-	if listener == nil {
-		if listener, err = net.ListenTCP("tcp", s.address); err != nil {
-			return err
-		}
-	}
 	s.address = listener.Addr().(*net.TCPAddr)
 	s.http = http.Server{
 		Handler:        s.routes(),
@@ -131,7 +158,6 @@ func (s *Server) listen(listener *net.TCPListener) (err error) {
 	s.running.Go(func() { s.http.Serve(sock.DirectListener{TCPListener: listener}) })
 	s.saveAddress()
 	s.listenOnSocket()
-	return nil
 }
 
 // admitByUser keeps one user's flood from closing another's connections to the API. Unknown users count as one.

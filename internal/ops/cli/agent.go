@@ -53,6 +53,11 @@ Without a coordinator it goes on at the floor.`,
 		if err := agent.CheckAlone(node); err != nil {
 			return err
 		}
+		port, err := httpapi.OpenPort(node)
+		if err != nil {
+			return err
+		}
+		defer port.Close()
 		runtime.GOMAXPROCS(threadsFor(node.Self, false))
 		if *realTime { // Flows wait for an agent that restarts, so its start needs a core too.
 			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
@@ -76,7 +81,7 @@ Without a coordinator it goes on at the floor.`,
 		if err != nil {
 			return err
 		}
-		tunnels, err := httpapi.Start(a, inPlace, node, options.Logger)
+		tunnels, err := port.Start(a, inPlace, node, options.Logger)
 		if err != nil {
 			return errors.Join(err, a.Close())
 		}
