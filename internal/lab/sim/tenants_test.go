@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/report"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 )
@@ -75,6 +76,27 @@ func TestAMinimumIsKeptBesideASwarm(t *testing.T) {
 	r := play(t, c)
 	if got := *r.Shares["a"].Part; got < 0.4 || r.Promises[report.TenantShare].Checked == 0 {
 		t.Errorf("it has %.3f of the port, and the audit says %+v", got, r.Promises[report.TenantShare])
+	}
+}
+
+// OU6. The sender's agent waits for a core for 30% of the time, so its receiver takes it for faulty.
+func TestAMinimumIsKeptFromAHostThatLacksCores(t *testing.T) {
+	t.Parallel()
+	const size, length = 30 * time.Millisecond, 20 * time.Second
+	for _, transports := range []Transports{Streams, InPlace} {
+		c := inPlace(4, termsLink, neverEnding(0, 0, 1))
+		w := c.Workload
+		c.Transports, w.Until, w.Tenants[0].Min, w.Tenants[1].Weight = transports, length, coflow.PortRate{Part: 0.3}, 100
+		for i := range int(length / size) {
+			flows := []workload.Flow{{Src: 1, Dst: coflow.Host(2 + i%2), Bytes: termsLink.Over(size)}}
+			w.Coflows = append(w.Coflows, workload.Coflow{ID: fmt.Sprint("s", i), Tenant: 1, At: time.Duration(i) * size, Flows: flows})
+		}
+		for at := time.Duration(0); at < length; at += 70 * ms {
+			c.Faults = append(c.Faults, fault.Fault{Kind: fault.PauseAgent, Target: 1, Start: at, Length: 21 * ms})
+		}
+		if got := *play(t, c).Shares["a"].Part; got < 0.3 {
+			t.Errorf("%v: it has %.3f of the port", transports, got)
+		}
 	}
 }
 

@@ -117,7 +117,11 @@ func (g *Gate) SetWeight(now coflow.Time, id coflow.Tenant, weight float64) {
 // advance brings virtual time, and one tenant's shares, up to date.
 func (g *Gate) advance(now coflow.Time, t *tenant) {
 	var minimum float64 // what each flow of a working peer has been due of that, in seconds of the whole slice
-	if working := t.shares[Suspect].flows; t.minimum > 0 && working > 0 {
+	worst := Suspect
+	if t.shares[worst].flows == 0 { // A peer that lacks cores passes for Faulty. The port has room for the minimum once.
+		worst = Faulty
+	}
+	if working := t.shares[worst].flows; t.minimum > 0 && working > 0 {
 		minimum = (now - t.advancedAt).Seconds() * float64(minimumMargin*t.minimum/g.sliceRate()) / float64(working)
 	}
 	t.advancedAt = now
@@ -130,7 +134,7 @@ func (g *Gate) advance(now coflow.Time, t *tenant) {
 		set.at = now
 		if s.flows > 0 {
 			due := (set.virtualTime - s.virtualTime) * t.weight / float64(s.flows)
-			if h >= Suspect {
+			if h >= worst {
 				due = max(due, minimum)
 			}
 			s.perFlow += due
