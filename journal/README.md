@@ -164,6 +164,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Scheduling pods from inside their namespaces](decisions/pods.md)
 - 2027-01-10 [Attaching on Linux 6.1](decisions/linux-6.1.md)
 - 2027-01-10 [A dead agent is no worse than an expired lease](decisions/a-dead-agent-is-an-expired-lease.md)
+- 2027-01-10 [Caps at the floor](decisions/caps-at-the-floor.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)
 - 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
 - 2027-01-10 [A request goes first, whatever its coflow's rank](decisions/requests-go-first.md)

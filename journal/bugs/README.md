@@ -254,7 +254,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [A second SYN-ACK raced the handshake (RF3)](in-place/a-second-syn-ack-raced-the-handshake.md)
 - 2027-01-09 [Idle connections keep their parts of the floor (RF5)](in-place/idle-connections-keep-the-floor.md)
 - 2027-01-10 [Without a living agent, the floor has no clock (KN1)](../decisions/a-dead-agent-is-an-expired-lease.md#the-rule)
-- 2027-01-10 [The floor comes on top of a cap (OU5)](../decisions/a-dead-agent-is-an-expired-lease.md#what-a-cap-misses-ou5)
+- 2027-01-10 [The floor came on top of a cap, and a cap lowered all floors (OU5, OU7)](../decisions/caps-at-the-floor.md)
+- 2027-01-10 [The floor's credit was used all at once, and an old disk raised the floor (LT2)](in-place/the-floors-credit-came-all-at-once.md)
 - 2027-01-10 [A pool's first claim gets no floor if the other agent has just stopped (LB1, open)](../decisions/a-claim-is-a-label.md#the-design)
 - 2027-01-10 [A late refusal does not reach the server (LR1)](../measurements/a-second-reading-of-early-answers-and-the-floor.md#a-late-refusal-does-not-reach-the-server-lr1)
 - 2027-01-09 [Multipath clients run free, and hung when made to fall back (U25, RF4)](in-place/multipath-clients-ran-free.md)

@@ -39,6 +39,8 @@ The bytes are appended with the watermarks, before their reader gets them.
 Leader and agent both died before the log had that agent's first batch, and the lost disk came back. Now a report says whether its agent still owes that batch, which is one new field.
 Such a count could not have been exact anyway, so only its settling comes later, by a commit, a lease and a report. Holding up all counts would have delayed exact ones at each start of an agent.
 
+Before an agent's first lease its reports do not say that it owes a batch. That is safe, since a new agent's reports count towards no settling until one of them names a lease, and every lease says which batches the log has.
+
 ## Tests
 
 `TestTheLedgerHasEachDeliveredByteOnceWhateverFails` has lost its excuse, and kills its agents without a last save.

@@ -53,7 +53,7 @@ A BPF timer cannot send a packet, and a delaying qdisc would change the host's n
 ## What a cap misses (OU5)
 
 An outside check saw a tenant with a cap of 12% send 23.7% of a port while one peer's agent was down. By reading, the floor's bytes are charged to the port, and not to the cap.
-The agent knows each such connection's tenant, and could charge it what has moved. That is not built. `TestACapHoldsWhileAPeersAgentIsDown` shows the bug, with 1.84 times the cap.
+The agent knows each such connection's tenant, and could charge it what has moved. [That has since been built](caps-at-the-floor.md), and a cap no longer bounds the whole floor.
 
 ## The off switch
 
@@ -87,5 +87,7 @@ Four seeds of `torture --scale 250 --transports in-place` had broken `floor` or 
 | 1586005, 7610131 | They pass. |
 | 610108 | It is worse. A paused agent's kernel pays by a capacity that has since been lowered (G35), which now breaks `port_capacity` too, at 2.07. |
 | 1610117 | With a slice of 1% and thousands of coflows, senders release 1.15 of a port once. That was not traced. It was 1.58, with stalls of 2 s, before unused credit came off the floor and a new flow returned the floor's asks. |
+
+The last two have since been [traced and mended](../bugs/in-place/the-floors-credit-came-all-at-once.md).
 
 With no agent at either end, 1,000 waiting connections sent 52% of a port in the busiest 100 ms. The link carried 57 to 70% with their signals and repeats, which take no grant.

@@ -21,7 +21,7 @@ It was mostly reading. We ran single tests where we had a doubt, and no load. It
 An agent resets a connection by giving its own socket a reset, and leaves the other socket to the other agent. After a late refusal that agent has never had the connection.
 So a server that waits for the request learns nothing until it writes or sends a keep-alive. Go's took 15 s. No byte is lost, and the client has its error at once.
 
-It is open, and `TestALateRefusalResetsTheServerToo` shows it. Destroying the socket would send a reset, but gives the client `ECONNABORTED`. It would be better to send one from the kernel's programs before the socket's own.
+Destroying the socket would send a reset, but gives the client `ECONNABORTED`. It has since been mended with no new program: once the socket is gone, the agent has the server's last ACK arrive again, and this host's own TCP answers that with a reset. The test is `TestALateRefusalResetsTheServerToo`.
 
 ## Where we found nothing
 

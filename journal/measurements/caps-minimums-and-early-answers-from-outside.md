@@ -44,12 +44,15 @@ Some runs used a copy of the audit with these additions, which is not in the rep
 
 **OU5.** While a peer's agent was down, a healthy host sent the capped tenant's bytes at 23.7% of its port. [The floor comes on top of the cap](../decisions/a-dead-agent-is-an-expired-lease.md#what-a-cap-misses-ou5).
 
-**OU6.** The stream left a port that another tenant flooded with small coflows. While it had a leader, it got 22.5% and 25.6% of the port, and not 30%. In the run with no cap, applications waited for a core for 13% of the time and not 30%, and the stream got 1.02 of its due. So crowded cores are the likely cause, but both things changed. It is not traced, and has no test.
+**OU6.** The stream left a port that another tenant flooded with small coflows. While it had a leader, it got 22.5% and 25.6% of the port, and not 30%. In the run with no cap, applications waited for a core for 13% of the time and not 30%, and the stream got 1.02 of its due. So crowded cores are the likely cause, but both things changed.
+It was later staged in the simulator, with a sender's agent that stands still for 21 ms in every 70. A minimum of 30% then gave 28.5% on streams and 27.9% in place. The receiver took that host for faulty in 194 of 199 reviews, and accrued no minimum for faulty peers, so it matched none of the sender's reservations.
+A port now pays the minimum to faulty peers if the tenant has no others there, which gives 30.6% and 30.5%. Paying both kinds at once could take twice the minimum, for which no port has room. The real run was not repeated, and its writer may have lacked a core too. The test is `TestAMinimumIsKeptFromAHostThatLacksCores`.
 
-**OU7.** With a dead agent, all tenants together got 11% of the port, also where the capped tenant had only an occasional small flow. `Kernel.Floor` bounds the whole floor by the lowest cap, [on purpose](../decisions/a-dead-agent-is-an-expired-lease.md), but the manual did not say so. It has no marked test.
+**OU7.** With a dead agent, all tenants together got 11% of the port, also where the capped tenant had only an occasional small flow. `Kernel.Floor` bounds the whole floor by the lowest cap, [on purpose](../decisions/a-dead-agent-is-an-expired-lease.md), but the manual did not say so. It has since been [mended](../decisions/caps-at-the-floor.md).
 
 **OU8.** Two requests for a tunnel were refused by the kernel, because a wiped agent took 1.2 s from its launch to listen. The audit excuses 1 s. No byte had been written, and both retries arrived.
-The other 36 starts that we timed took 0.13 to 0.71 s. The load average was 70 on 32 cores, and we did not trace where the time went. It has no test.
+The other 36 starts that we timed took 0.13 to 0.71 s. The load average was 70 on 32 cores, and we did not trace where the time went.
+The agent opened its API's port last, after the kernel had verified its programs. It now opens it first, so callers wait and are not refused, as they do where systemd holds the port. The start itself is no faster. The test is `TestAnAgentTakesCallersBeforeItHasStarted`.
 
 **OU9.** Coflows went without a byte for up to 1.35 s, with up to 314 at once on ports of 100 Mbps. The ten that the report lists all name a flow of the host whose agent had been dead from 6.0 to 9.4 s. Nine fell in the outage of all coordinators from 13.0 to 17.8 s.
 The cores were 97% busy in the busiest second. It looks like T91 or T345, but it is not traced, was not compared with older code, and has no test.

@@ -75,6 +75,18 @@ func TestAnUplinkThatIsFullBothWaysKeepsTheOrderAndTheShares(t *testing.T) {
 	}
 }
 
+// UP1. The p95 is about 36, and fair sharing's 115.
+func TestAFullUplinkThatNobodyHasDeclaredKeepsTheOrder(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "UP1", Symptom: "p95 slowdown is", Parallel: true}) {
+		return
+	}
+	c := fullUplink(InPlace, 1.2*rackLink, 1.2*rackLink)
+	c.Undeclared = true
+	if small := play(t, c).Classes["small"].Slowdown.P95; small > 10 {
+		t.Errorf("the small coflows' p95 slowdown is %.1f", small)
+	}
+}
+
 // Its queue soon outlasts a lane's credit, which must then stay in the window.
 func TestASlowUplinkThatIsOfferedTwiceItsRateBothWaysStaysBusy(t *testing.T) {
 	t.Parallel()

@@ -27,19 +27,20 @@ func TestAnEmptyDiskWithNobodyToTellOfALoweredCapacity(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	// The agent keeps to the floor of its former capacity, which is half of that and a bucket.
-	expectAtWorst(t, missALoweredCapacity(t), map[string]float64{report.PortCapacity: 0.55 / fault.LoweredTo, report.Floor: 1 / fault.LoweredTo})
+	expectAtWorst(t, missALoweredCapacity(t, Streams), map[string]float64{report.PortCapacity: 0.55 / fault.LoweredTo, report.Floor: 1 / fault.LoweredTo})
 }
 
 func TestAnEmptyDiskKeepsToALoweredCapacity(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "G35", Symptom: report.Floor + ": ", Parallel: true}) {
 		return
 	}
-	expectAtWorst(t, missALoweredCapacity(t), nil)
+	expectAtWorst(t, missALoweredCapacity(t, Streams), nil)
 }
 
-func missALoweredCapacity(t *testing.T) *report.Report {
+func missALoweredCapacity(t *testing.T, transports Transports) *report.Report {
 	c := scenario(t, "peak", 4, 20*time.Second, 1,
 		"cut-agent:1@5s+20s,cut-agent:2@5s+20s,cut-agent:3@5s+20s,lower-capacity:0@6s+18s,cut-agent:0@8s+15s,wipe-agent:0@9s")
+	c.Transports = transports
 	c.Workload.ScaleDown(250)
 	r, err := Run(t.Context(), c)
 	if err != nil {

@@ -33,6 +33,9 @@ A standing claim has no count. Its receivers billed what their cores saw, which 
 
 **A wrong guess.** The first test of unanswered claims passed on the old code. It waited for a metric that does not exist, and so for the claim's timeout.
 
+**One more.** With a restart of the opener's agent added, the test of a long absence billed 300,000 of 800,000. A release had reached the new agent before it had looked up the hosts' addresses.
+So it took the connection for one that leaves the cluster, and let it run free and unbilled for good. Such a connection is now held until the first sweep.
+
 ## A crash
 
 The kernel's totals and the book go with the host. The disk has all but the last quarter of a second, and nothing that moved while the agent was down.
