@@ -122,9 +122,7 @@ static __always_inline int serve_or_pay(__u32 number, __u32 stage, bool is_at_fl
 {
 	if (!is_at_floor)
 		return serve(number, stage);
-	__s64 share = share_of_floor(number, stage);
-	int wanted = floor_wanted(number, stage, share);
-	return wanted > 0 && pay_floor(number, stage, wanted, share, lane_room(number, stage)) ? RAISED : 0;
+	return serve_floor(number, stage) ? RAISED : 0;
 }
 
 static __always_inline __u32 both_epochs(struct lanes *l) { return epoch_of(l->credit) << 16 | epoch_of(l->their_want); }
