@@ -142,7 +142,7 @@ func (x *externalFlows) renewHeartbeat(unheld bool) {
 	s := x.service
 	_, x.capacity = s.locked.Core().Terms()
 	x.isUnheld = unheld
-	x.kernel.Heartbeat(s.renewedAt+heartbeat, x.capacity, s.floor.Port)
+	x.kernel.Heartbeat(s.renewedAt+heartbeat, x.capacity, min(s.floor.Port, s.floor.Capped))
 }
 
 // review bills each account, and finds those that have run up a debt or have gone idle.
