@@ -194,15 +194,42 @@ func TestADeadAgentOnAnotherNetworkDoesNotPassForARemovedOne(t *testing.T) {
 	b.finish(s)
 }
 
-// Only TCP's probes pass then, every 200 ms.
+// KN1. Only the kernel's clock can drive the floor then.
 func TestAConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 	testenv.Long(t)
+	for _, name := range []string{"a new download", "a new upload", "both agents are dead"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+			old := b.connect(0, 1)
+			b.transfer(old.server, old.client, 1)
+			b.inject(fault.KillAgent, 0)
+			var s *stream
+			switch p := b.connect(0, 1); name {
+			case "a new download":
+				s = flood(p.server, p.client)
+			case "a new upload":
+				s = flood(p.client, p.server)
+			default:
+				b.inject(fault.KillAgent, 1)
+				s = flood(old.server, old.client)
+			}
+			b.await(500*coflow.KB, s)
+			b.awaitRate(0.9*floorOfFlow, 1, s)
+			b.expectLoadsUnder(floorOfFlow * withSignals)
+			b.finish(s)
+		})
+	}
+}
+
+// The clock does not reach into pods, so only TCP's probes pass, every 200 ms.
+func TestAPodsConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 	if testenv.ExpectedToFail(t, testenv.Bug{ID: "KN1", Symptom: "of the port", Parallel: true}) {
 		return
 	}
-	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+	b := newPodbed(t, false, intercepting(2))
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
 	b.inject(fault.KillAgent, 0)
-	p := b.connect(0, 1)
+	p := b.between(near, far)
 	s := flood(p.server, p.client)
 	b.await(500*coflow.KB, s)
 	if part := rateOf(s); part < 0.9*floorOfFlow {

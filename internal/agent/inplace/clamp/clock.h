@@ -5,6 +5,7 @@
 // A program can make TCP send only while it has a packet in hand, and a BPF timer has none. So the clock is a packet. It circles
 // through a pair of virtual interfaces, whose token bucket passes a byte each microsecond. Its length thus says when it comes back.
 // It stops when no lane has bytes ready, or when the budgets are void, and any small packet of a waiting lane starts it again.
+// While the agent is absent, it goes through the lanes that wait for the floor instead, and has each paid what floor.h allows.
 //
 // Invariant: a tick only chooses whose turn it is. Every grant still goes through spend, and so keeps to the budget. A tick that
 // is early, late, lost or doubled therefore costs time and nothing else. See journal/decisions/a-late-agents-kernel.md.
@@ -70,12 +71,17 @@ __noinline int examine(__u32 number)
 	struct slot *slot = slot_at(number);
 	if (!agent || !slot)
 		return 0;
-	if (!backlogs(agent, slot)) {
+	bool is_at_floor = agent->clock.began_at > agent->expires;
+	if (is_at_floor ? !awaits_floor(agent, slot) : !backlogs(agent, slot)) {
 		__sync_fetch_and_and(word_of(agent->clock.listed, number, MAX_CONNS), ~bit_of(number));
 		enlist(number); // Another core may have found it listed just now.
 		return 0;
 	}
 	agent->clock.found++;
+	if (is_at_floor) {
+		agent->clock.firsts[SEND].number = number;
+		return 0;
+	}
 	if (backlogs(agent, slot) & 1 << INGRESS)
 		consider(number, CREDIT);
 	if (backlogs(agent, slot) & 1 << EGRESS) {
@@ -189,6 +195,53 @@ __noinline int serve_first(struct __sk_buff *skb, __u64 stage)
 	return FRESH(*limit) != was && (stage == SEND || can_spend(b, first->is_urgent, stage, bpf_ktime_get_ns())); // A frame makes room for an ask.
 }
 
+static long walk_to_next(__u32 step, void *nothing)
+{
+	struct agent *agent = find_agent();
+	return !agent || walk() || agent->clock.firsts[SEND].number != NO_LANE;
+}
+
+// find_next goes on from the lane that was last served at the floor. It returns NO_LANE at the end of the list.
+__noinline __u32 find_next(void)
+{
+	struct agent *agent = find_agent();
+	if (!agent)
+		return NO_LANE;
+	__u64 nothing = 0;
+	agent->clock.firsts[SEND].number = NO_LANE;
+	bpf_loop(2 * MAX_CONNS, walk_to_next, &nothing, 0);
+	return agent->clock.firsts[SEND].number;
+}
+
+// drive_floor does for a connection what a living agent at either end would.
+__noinline int drive_floor(struct __sk_buff *skb, __u32 number)
+{
+	struct slot *slot = slot_at(number);
+	if (!slot || !slot->addressed || !take_family(skb, &slot->tuple))
+		return 0;
+	__u32 credit = FRESH(slot->lanes.limit[CREDIT]);
+	if (pump(skb, ETH_HLEN, number, 0, true))
+		show_window(skb, ETH_HLEN, slot, number, false);
+	if (!slot->lanes.in_band && FRESH(slot->lanes.limit[CREDIT]) != credit)
+		send_copy(skb, ETH_HLEN, number, OWN_WINDOW, 0);
+	return 0;
+}
+
+// serve_hungry takes the next few lanes in turn, and reports whether the clock must go on. A large crowd needs no more than TCP's probes.
+static __always_inline bool serve_hungry(struct __sk_buff *skb, struct clock *c)
+{
+	for (int round = 0; round < TICK_ROUNDS; round++) {
+		__u32 number = find_next();
+		if (number == NO_LANE) {
+			bool found = c->found;
+			c->found = c->group = c->lanes_left = c->words_left = 0;
+			return found;
+		}
+		drive_floor(skb, number);
+	}
+	return true;
+}
+
 // needs_tick_at is when a port opens. One that is open already waits for a lane or a window, and is looked at once in each frame.
 // One that the agent attends to is looked at when that would be late.
 static __always_inline __s64 needs_tick_at(struct budget *b, struct first *first, __s64 now)
@@ -230,6 +283,10 @@ SEC("tc") int tick(struct __sk_buff *skb)
 		return BPF_DROP;
 	} else {
 		c->early_laps = c->awaited_since = 0;
+	}
+	if (now > agent->expires) {
+		c->ticks_at = serve_hungry(skb, c) ? now + LONGEST_TICK * 1000 : 0;
+		return c->ticks_at ? go_round(skb, agent, winding) : BPF_DROP;
 	}
 	bool is_lent = now < agent->lends_until;
 	bool has_work = now >= least(agent->budgets[CREDIT].clock_from, agent->budgets[SEND].clock_from) || now > c->walked_at + LONGEST_UNWALKED || is_new;

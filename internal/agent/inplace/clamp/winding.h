@@ -4,6 +4,8 @@
 
 #pragma once
 
+#include "floor.h"
+#include "holdable.h"
 #include "packet.h"
 
 #define LOST_TICK MILLISECOND // A tick that is this late may be waiting for a core that the hypervisor has taken.
@@ -33,12 +35,23 @@ static __always_inline int backlogs(struct agent *agent, struct slot *slot)
 	return sends << EGRESS | receives << INGRESS;
 }
 
+// awaits_floor reports whether a lane of a host whose agent is absent has lately wanted more than it got.
+static __always_inline bool awaits_floor(struct agent *agent, struct slot *slot)
+{
+	__u64 hungry_in = most(slot->lanes.floors[EGRESS].hungry_in, slot->lanes.floors[INGRESS].hungry_in);
+	if (!hungry_in)
+		return false;
+	__u64 now = bpf_ktime_get_ns();
+	return now > agent->expires && now >> HUNGER_SHIFT <= hungry_in + 1 && slot->taken && !(slot->events & GONE) &&
+	       slot->namespace == agent->clock.namespace && is_limited(slot);
+}
+
 // enlist reports whether the connection is on the clock's list.
 __noinline int enlist(__u32 number)
 {
 	struct agent *agent = find_agent();
 	struct slot *slot = slot_at(number);
-	if (!agent || !slot || !backlogs(agent, slot))
+	if (!agent || !slot || !(backlogs(agent, slot) || awaits_floor(agent, slot)))
 		return false;
 	__u64 *lanes = word_of(agent->clock.listed, number, MAX_CONNS);
 	if (!(FRESH(*lanes) & bit_of(number))) {
@@ -61,7 +74,7 @@ __noinline int wind(struct __sk_buff *skb, __u32 is_agent)
 	__s64 was = FRESH(c->ticks_at), now = bpf_ktime_get_ns();
 	__u32 core = bpf_get_smp_processor_id();
 	bool moves = is_agent && core != c->core && now > c->moved_at + (__s64)LEAST_STAY && !c->awaited_since;
-	if ((now < was + (__s64)LOST_TICK && !moves) || now >= agent->lends_until || !c->interfaces[0] ||
+	if ((now < was + (__s64)LOST_TICK && !moves) || (now >= agent->lends_until && now <= agent->expires) || !c->interfaces[0] ||
 	    !__sync_bool_compare_and_swap(&c->ticks_at, was, now))
 		return 0;
 	c->core = core;
