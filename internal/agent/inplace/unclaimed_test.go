@@ -373,8 +373,14 @@ func TestAPausedAgentLetsAShortMessagePassAndThenOnlyTheFloor(t *testing.T) {
 
 	p.server.SetDeadline(time.Now().Add(time.Second))
 	go p.client.Write(make([]byte, 20*coflow.MB))
-	floor := coflow.Rate(2*coflow.DefaultSettings().Slice) * capacity
-	if more, _ := io.Copy(io.Discard, p.server); coflow.Bytes(more) > floor.Over(time.Second) {
+	floor, lent := coflow.Rate(2*coflow.DefaultSettings().Slice)*capacity, capacity.Over(100*time.Millisecond)
+	if more, _ := io.Copy(io.Discard, p.server); coflow.Bytes(more) > lent+floor.Over(time.Second) {
 		t.Errorf("another %d bytes passed within a second", more)
+	}
+
+	p.server.SetDeadline(time.Time{})
+	go io.Copy(io.Discard, p.server)
+	if load := b.loads(3 * time.Second)[1][coflow.Ingress]; load > 1.05*floorOfFlow { // That allows for headers, and for one window's bytes at the edges.
+		t.Errorf("it went on at %.3f of the port", load)
 	}
 }
