@@ -74,7 +74,8 @@ func OpenPort(n *config.Node[config.Host]) (*Port, error) {
 	case held != nil && held.Addr().String() == address.String():
 		p.listener, p.unwanted = held, nil
 	default:
-		if p.listener, err = net.ListenTCP("tcp", address); err != nil {
+		p.listener, err = net.ListenTCP("tcp", address)
+		if err != nil {
 			return nil, fmt.Errorf("tunnel API: %w", err)
 		}
 	}
