@@ -11,6 +11,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // A flow in place stands for one direction of a program's own connection. Its bytes never pass through an agent.
@@ -234,6 +235,7 @@ func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
 	if meter, inPlace := in.Owner.(Meter); inPlace {
 		meter.Announced()
 	} else {
+		priority.WantThreads()
 		in.Owner.(*sink).deliver(&f.payload, f.Ready > f.Offset+f.Bytes)
 	}
 	return nil

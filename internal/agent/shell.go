@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // A shell is the agent in the role of host.Shell. All its methods are called with the lock held.
@@ -15,6 +16,7 @@ type shell Agent
 func (s *shell) Send(peer coflow.Host, m *wire.Message, out *host.Outbound) {
 	a := (*Agent)(s)
 	if m.Kind == wire.Data {
+		priority.WantThreads()
 		out.Owner.(*source).release(m.Bytes, &a.links.payload)
 	}
 	a.links.send(peer, m)

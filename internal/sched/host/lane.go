@@ -203,10 +203,10 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 		p.advance(now, f, n)
 	}
 	if l.Limits[lane.Ask] != was.Limits[lane.Ask] || l.Ready != was.Ready {
-		g.Overhead(now, signalSize)
+		g.Overhead(now, p.signalsFor(f, l.Limits[lane.Ask]-was.Limits[lane.Ask]))
 	}
 	if l.Limits[lane.Credit] != was.Limits[lane.Credit] {
-		p.reverse.Overhead(now, signalSize)
+		p.reverse.Overhead(now, p.signalsFor(f, l.Limits[lane.Credit]-was.Limits[lane.Credit]))
 	}
 	f.ready = max(l.Ready, f.offset)
 	f.more = f.ready-f.offset >= l.Segment
@@ -223,6 +223,11 @@ func (p *lanePort) look(now coflow.Time, f *flow) (was lane.State) {
 	p.standing.favourShortMessage(now, f)
 	p.markLane(now, f)
 	return was
+}
+
+// signalsFor estimates the signals by which a limit has moved so far. The kernel sends one for each frame, however seldom the core looks.
+func (p *lanePort) signalsFor(f *flow, raised coflow.Bytes) coflow.Bytes {
+	return signalSize * max(min(raised, f.lane.Spent+f.lane.Segment)/max(p.gate.Frame(&f.gated), f.lane.Segment), 1)
 }
 
 // publishTerms ends a look.

@@ -57,6 +57,7 @@ func update(change func(*Status)) Status {
 
 // RealTime runs this process in real time at first and whenever the cores are crowded, within a budget, until ctx ends. Where
 // that is refused it tries Favour, and returns the refusal. Otherwise it sets GOMAXPROCS to threads, unless that is 0.
+// See threads.go for when it has fewer.
 func RealTime(ctx context.Context, threads int) error {
 	if err := setClass(realTime); err != nil {
 		_ = Favour() // This is only better than nothing.
@@ -66,7 +67,14 @@ func RealTime(ctx context.Context, threads int) error {
 	}
 	update(func(s *Status) { s.RealTime = true })
 	runtime.GOMAXPROCS(threads)
-	go govern(ctx, budgetFor(runtime.NumCPU(), runtime.GOMAXPROCS(0)), new(gauge).isCrowded)
+	cores, c := new(gauge), crew{most: threads}
+	go govern(ctx, budgetFor(runtime.NumCPU(), runtime.GOMAXPROCS(0)), func(now time.Time, used time.Duration) bool {
+		isCrowded := cores.isCrowded(now, used)
+		if threads > 1 {
+			runtime.GOMAXPROCS(c.size(now, isCrowded, threadsWanted.Swap(false)))
+		}
+		return isCrowded
+	})
 	return nil
 }
 
