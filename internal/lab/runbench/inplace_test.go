@@ -59,3 +59,24 @@ func TestBytesThatTCPSendsBeyondAPortAreSeen(t *testing.T) {
 		t.Errorf("three times the capacity passed: %+v", r.TCPSent)
 	}
 }
+
+// The kernels fill the ports during each stop, and the agents must book that at its dates before they grant any more.
+func TestFullPortsKeepToTheirCapacityAcrossStopsOfTheirAgents(t *testing.T) {
+	testenv.Long(t)
+	if !inNamespace(t) {
+		return
+	}
+	const length = 2 * time.Second
+	x := trial(t, length)
+	w := x.Workload
+	for i := range w.Coflows[0].Flows {
+		w.Coflows[0].Flows[i].Bytes, w.Coflows[0].Flows[i].Produce = w.Link.Over(length), 0
+	}
+	bed := inPlaceBed(t, w)
+	for i := range 15 {
+		stop := fault.Fault{Kind: fault.PauseAgent, Target: i % w.Hosts, Start: time.Duration(4+i) * length / 20}
+		stop.Length = time.Duration(5+6*i) * time.Millisecond
+		bed.Faults = append(bed.Faults, stop)
+	}
+	check(t, must(Run(t.Context(), x, bed)), w)
+}
