@@ -17,7 +17,7 @@ type allowanceAccount struct {
 	ranksAs [policy.MaxQueues]uint8        // the highest queue in which its coflows are served
 	used    [policy.MaxQueues]coflow.Bytes // since the last review
 	excess  [policy.MaxQueues]coflow.Bytes // used in that queue and those above, beyond its share
-	waiting int                            // during a review, its backlogged coflows in the top queues
+	waiting [policy.TopQueues]int          // during a review, its backlogged coflows
 }
 
 // ranksAs is the coflow's queue, or a lower one if its tenant is over its allowance. The coflow must have a flow here.
@@ -32,7 +32,7 @@ func (g *Gate) meterAllowances(now coflow.Time) {
 	for _, c := range g.coflows {
 		c.tenant.seenAt = now
 		if c.queue < policy.TopQueues && c.isBacklogged() {
-			c.tenant.department.waiting++
+			c.tenant.department.waiting[c.queue]++
 		}
 	}
 	weights := 0.0
@@ -55,7 +55,7 @@ func (g *Gate) meterAllowances(now coflow.Time) {
 			clear(d.excess[:])
 		}
 		clear(d.used[:])
-		d.waiting = 0
+		clear(d.waiting[:])
 		if d.ranksAs != was {
 			for _, t := range d.teams {
 				g.rerankTenant(t)
@@ -64,11 +64,22 @@ func (g *Gate) meterAllowances(now coflow.Time) {
 	}
 }
 
+// flood returns the first of the top queues that has too many waiting coflows, with those above it.
+func (t *allowanceAccount) flood() (queue uint8, found bool) {
+	waiting := 0
+	for q, n := range t.waiting {
+		if waiting += n; waiting >= floodCoflows {
+			return uint8(q), true
+		}
+	}
+	return 0, false
+}
+
 // meter moves what a tenant has used into its excess, and works out where its queues now rank.
 func (g *Gate) meter(t *allowanceAccount, share float64) {
 	rules := g.terms.Rules
 	period := g.terms.Capacity.Over(ReviewPeriod)
-	flooding := t.waiting >= floodCoflows
+	floodsFrom, flooding := t.flood()
 	leastAllowed := minAllowedShare
 	if flooding {
 		leastAllowed = 0
@@ -91,6 +102,8 @@ func (g *Gate) meter(t *allowanceAccount, share float64) {
 			t.ranksAs[q] = rules.Lowest() + 1 // It goes after every other tenant's coflows.
 		case t.excess[q] > free:
 			t.ranksAs[q] = max(rules.Queue(2*float64(t.excess[q])), policy.TopQueues) // That is the score of a coflow on 8 ports.
+		case flooding && q < floodsFrom: // These are no part of the backlog, but may be its new coflows on their way down.
+			t.ranksAs[q] = policy.TopQueues - 1
 		case flooding:
 			t.ranksAs[q] = policy.TopQueues
 		default:

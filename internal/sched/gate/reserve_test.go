@@ -121,6 +121,20 @@ func TestATenantThatFloodsTheTopQueuesYieldsToANewcomer(t *testing.T) {
 	}
 }
 
+func TestTheSmallestCoflowOfAFloodingTenantYieldsOnlyToOthersSmallOnes(t *testing.T) {
+	b := newBench(fullPort, false)
+	var larger *Flow
+	for range floodCoflows {
+		larger = b.add(0, 1, 200*coflow.MB)
+	}
+	smallest := b.add(0, 1, 0)
+	othersSmall, othersLarger := b.add(1, 1, 100*coflow.MB), b.add(1, 1, 200*coflow.MB)
+	b.reviewFor(ReviewPeriod)
+	if !b.Outranks(othersSmall, smallest) || !b.Outranks(smallest, othersLarger) || !b.Outranks(othersLarger, larger) {
+		t.Errorf("the tenant's coflows are served in queues %d and %d", smallest.Queue(), larger.Queue())
+	}
+}
+
 func TestAFloodIsAllowedOnlyItsTrueShare(t *testing.T) {
 	for coflows, throttled := range map[int]bool{floodCoflows - 1: false, floodCoflows: true} {
 		b := newBench(fullPort, false)

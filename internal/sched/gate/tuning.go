@@ -98,7 +98,7 @@ const (
 	// tenant with a small weight is no cheat. While others are present it runs one up above twice that part, which lets
 	// their mid-sized coflows pass its flood.
 	minAllowedShare = 0.25
-	// floodCoflows is how many waiting coflows in the top queues make a flood. A flooding tenant yields to other tenants
+	// floodCoflows is how many waiting coflows in a top queue and those above it make a flood. Their tenant yields to others
 	// there even if it has no excess yet, since its backlog would stand in front of every newcomer. It is also allowed only
 	// its true share, and not minAllowedShare.
 	floodCoflows = 8
