@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/sys/hugepages"
+	"github.com/shufflefair/shufflefair/internal/sys/stalls"
 )
 
 // A leader falls behind during each garbage collection, so that of a large cluster lets its heap grow to four times what
@@ -41,7 +42,7 @@ func (c *Coordinator) keepHeapToBudget() {
 		}
 		live, heap, besides := measureMemory()
 		room := max(budget-live, min(live/2, baseHeap+live/4))
-		needed, wanted := live+room+besides, usualGCPercent
+		needed, wanted := live+room+besides, stalls.GCPercent(live)
 		if hosts >= largeCluster && c.leading() != nil {
 			// Within a twentieth of its limit, the runtime gives pages back after each collection, and then waits for new ones.
 			needed, wanted = needed+needed/16, min(100*room/max(live, 1), largeGCPercent)

@@ -27,6 +27,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
 	"github.com/shufflefair/shufflefair/internal/sys/priority"
+	"github.com/shufflefair/shufflefair/internal/sys/stalls"
 )
 
 // childArgument, as the first argument, makes this program a child of a Cluster. A child reads a childConfig from
@@ -104,6 +105,10 @@ func (c *child) run(input *json.Decoder) (err error) {
 			err = errors.Join(err, closer.Close())
 		}
 	}()
+	go stalls.GrowDescriptors()
+	if !o.Member {
+		stalls.SpaceCollections()
+	}
 	c.network.changed = make(chan struct{})
 	c.adopt(o.Conditions)
 	for _, dir := range o.Dirs {

@@ -16,6 +16,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
 	"github.com/shufflefair/shufflefair/internal/sys/priority"
+	"github.com/shufflefair/shufflefair/internal/sys/stalls"
 )
 
 func init() { register("", newAgentCommand) }
@@ -59,6 +60,8 @@ Without a coordinator it goes on at the floor.`,
 		}
 		defer port.Close()
 		runtime.GOMAXPROCS(threadsFor(node.Self, false))
+		stalls.SpaceCollections()
+		go stalls.GrowDescriptors()
 		if *realTime { // Flows wait for an agent that restarts, so its start needs a core too.
 			if err := priority.RealTime(cmd.Context(), threadsFor(node.Self, true)); err != nil {
 				options.Logger.Warn("the agent must wait its turn for a core, which slows flows on a busy host", "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/ops/metrics"
 	"github.com/shufflefair/shufflefair/internal/sys/priority"
+	"github.com/shufflefair/shufflefair/internal/sys/stalls"
 )
 
 func init() { register("", newCoordinatorCommand) }
@@ -50,6 +51,7 @@ are changed live.`,
 			return badInput(err)
 		}
 		_ = priority.WakeFirst() // It only helps, on a machine whose cores are busy.
+		go stalls.GrowDescriptors()
 		measures := metrics.NewCoordinator(&options)
 		c, err := coordinator.Start(node, options)
 		if err != nil {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package stalls
+
+// GrowDescriptors does nothing here.
+func GrowDescriptors() {}
