@@ -14,7 +14,6 @@ import (
 var attributes = [...]unix.SchedAttr{
 	ordinary: {Policy: unix.SCHED_NORMAL},
 	favoured: {Policy: unix.SCHED_NORMAL, Nice: -10},
-	eager:    {Policy: unix.SCHED_NORMAL, Nice: -10, Runtime: uint64(shortSlice)},
 	realTime: {Policy: unix.SCHED_RR, Priority: 1},
 }
 

@@ -64,7 +64,7 @@ func TestAProcessIsInRealTimeOnlyOnCrowdedCores(t *testing.T) {
 		for !allThreadsHave(want) && clock.Pause(ctx, period/10) {
 		}
 	}
-	if own, _ := unix.SchedGetAttr(0, 0); ctx.Err() != nil || own.Nice != -10 {
+	if own, _ := unix.SchedGetAttr(0, 0); ctx.Err() != nil || own.Nice != 0 {
 		t.Errorf("its class is %+v: %v", own, ctx.Err())
 	}
 }

@@ -2,11 +2,13 @@
 //
 // An agent sleeps and wakes thousands of times a second. If all cores are busy, each wake-up in Linux's ordinary class may wait
 // out another program's time slice, and the port stands idle meanwhile. A real-time thread never waits. But it does not look
-// for an idle core either: it takes the one that it last had, often from the very job that it serves.
+// for an idle core either: it takes the one that it last had, often from the very job that it serves. So does one with a low
+// nice value or a short slice.
 //
 // So an agent runs in real time only while the cores are crowded, and only for as long as it keeps to a budget. Beyond that it
 // is an ordinary process, which cannot starve its host.
-// See journal/decisions/a-core-for-the-agent.md and journal/decisions/real-time-only-on-crowded-cores.md.
+// See journal/decisions/a-core-for-the-agent.md, journal/decisions/real-time-only-on-crowded-cores.md and
+// journal/decisions/the-agent-yields-to-its-jobs.md.
 package priority
 
 import (
@@ -26,7 +28,6 @@ type class int
 const (
 	ordinary class = iota
 	favoured       // This is the ordinary class with a nice value of -10.
-	eager          // This is favoured, with the short time slices of WakeFirst.
 	realTime       // This is the lowest real-time priority, below the kernel's own threads.
 )
 
@@ -87,14 +88,15 @@ func govern(ctx context.Context, b budget, isCrowded func(now time.Time, used ti
 	for at, used := time.Now(), processorTime(); clock.Pause(ctx, period); {
 		now, total := time.Now(), processorTime()
 		wanted := b.spend(total-used, now.Sub(at))
-		if !isCrowded(now, total-used) && wanted == realTime {
-			wanted = eager
+		isOverdrawn := wanted == ordinary
+		if !isCrowded(now, total-used) {
+			wanted = ordinary
 		}
 		at, used = now, total
 		if wanted == current || setClass(wanted) != nil { // The next period tries again.
 			continue
 		}
-		if wanted == ordinary {
+		if isOverdrawn {
 			update(func(s *Status) { s.Demotions++ })
 		}
 		current = wanted
