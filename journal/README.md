@@ -167,6 +167,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [Caps at the floor](decisions/caps-at-the-floor.md)
 - 2027-01-08 [Connections to a Service's cluster address](decisions/services.md)
 - 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
+- 2027-01-10 [The agent yields to its jobs while cores are idle](decisions/the-agent-yields-to-its-jobs.md)
 - 2027-01-10 [A request goes first, whatever its coflow's rank](decisions/requests-go-first.md)
 - 2027-01-10 [Weights that divide, minimums, caps and urgency](decisions/weights-that-divide.md)
 - 2027-01-10 [Who was really ahead](decisions/who-was-ahead.md)
@@ -266,6 +267,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [A second reading of endings and counts](measurements/a-second-reading-of-endings-and-counts.md)
 - 2027-01-09 [Endings and counts, checked from outside](measurements/the-five-rules-from-outside.md)
 - 2027-01-10 [Ten seeds that missed a share, a floor or progress](measurements/ten-seeds-traced.md)
+- 2027-01-10 [The last flow of each small shuffle, and the ideal order on `habits`](measurements/the-last-flow-of-each-small-shuffle.md)
 - 2027-01-10 [The small shuffle's path, step by step](measurements/the-small-shuffles-path-step-by-step.md)
 - 2027-01-10 [A last reading of the mends](measurements/a-last-reading-of-the-mends.md)
 - 2027-01-10 [A second reading of early answers, the floor and the connectors](measurements/a-second-reading-of-early-answers-and-the-floor.md)
