@@ -68,7 +68,8 @@ func (g *Gate) meterAllowances(now coflow.Time) {
 func (t *allowanceAccount) flood() (queue uint8, found bool) {
 	waiting := 0
 	for q, n := range t.waiting {
-		if waiting += n; waiting >= floodCoflows {
+		waiting += n
+		if waiting >= floodCoflows {
 			return uint8(q), true
 		}
 	}
