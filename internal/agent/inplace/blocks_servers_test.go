@@ -18,6 +18,7 @@ import (
 
 // QC4. The server's agent stands still, so the end comes before the claim.
 func TestABlockSeesHowAServerEndedBeforeItsClaim(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		start().echo(true, func() {})
 		answerUnclaimed := func(end func(*net.TCPConn)) block {
@@ -141,6 +142,7 @@ func TestAWriteToAForgottenSocketFailsTheBlock(t *testing.T) {
 
 // GB1. The server has ended its stream itself, so only the job can know whether that was whole.
 func TestAServerThatFailsAsItClosesCompletesNoBlock(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		for _, ending := range []string{"exit 1", "exit 0"} {
 			k := start()

@@ -190,6 +190,7 @@ func (k block) expectReset(conn net.Conn) {
 }
 
 func TestABlockCompletesInPlace(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		start().echo(true, func() {})
 		k := start()
@@ -215,6 +216,7 @@ func TestABlockCompletesInPlace(t *testing.T) {
 }
 
 func TestABlockThatFailsInPlaceResetsItsConnections(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		k := start()
 		conn := k.sendHalf()
@@ -268,6 +270,7 @@ func TestEitherAgentResetsABlockInPlaceIfTheOtherStaysAway(t *testing.T) {
 
 // A second connection would hide the loss of what the server wrote on the first.
 func TestABlockFailsIfAServerBehindATranslatedPortHasAcceptedIt(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		b.translateServersPort()
 		k := start()

@@ -21,6 +21,7 @@ import (
 
 // E2
 func TestNoClaimHoldsIfEitherHostEncryptsPayload(t *testing.T) {
+	t.Parallel()
 	for host := range 2 {
 		t.Run(fmt.Sprint("on host ", host), func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -52,6 +53,7 @@ func TestNoClaimHoldsIfEitherHostEncryptsPayload(t *testing.T) {
 
 // EB4. That host's kernel lets go of the connection, so only the other host can end it.
 func TestAClaimEndsIfAHostTradesInPlaceForEncryption(t *testing.T) {
+	t.Parallel()
 	for host := range 2 {
 		t.Run(fmt.Sprint("on host ", host), func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -65,6 +67,7 @@ func TestAClaimEndsIfAHostTradesInPlaceForEncryption(t *testing.T) {
 
 // QC2
 func TestABlocksConnectionEndsIfItsOwnHostTradesInPlaceForEncryption(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		k := start()
 		server := k.sendHalf()

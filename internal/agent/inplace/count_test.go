@@ -117,7 +117,7 @@ func TestAStarvedConnectionsCountKeepsUp(t *testing.T) {
 // The living agent counts none of the bytes that move at the floor.
 func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 	testenv.Long(t)
-	movesLittle(t)
+	t.Parallel()
 	const idle = 8 * time.Second
 	for host := range 2 {
 		t.Run(fmt.Sprint(host), func(t *testing.T) {

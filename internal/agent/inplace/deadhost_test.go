@@ -14,6 +14,7 @@ import (
 
 // E8. The first seal is that of a Flink job which has finished.
 func TestAReceivedCoflowEndsThoughAClosedConnectionsServerIsLost(t *testing.T) {
+	t.Parallel()
 	for _, acceptBroken := range []bool{true, false} {
 		t.Run(fmt.Sprint("accept_broken=", acceptBroken), func(t *testing.T) { sealAfterALostServer(t, acceptBroken) })
 	}

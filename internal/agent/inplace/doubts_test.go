@@ -51,6 +51,7 @@ func TestAStreamThatItsProgramDidNotEndLeavesTheCoflowUnverified(t *testing.T) {
 }
 
 func TestABlockFailsIfItsServerIsKilled(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		k := start()
 		conn := k.sendHalf()

@@ -363,6 +363,7 @@ func (b *testbed) promiseUploadAndEncrypt(keepInPlace bool) pair {
 }
 
 func TestAPromisedUploadNeverLeavesForAHostThatHasComeToEncrypt(t *testing.T) {
+	t.Parallel()
 	for name, keepInPlace := range map[string]bool{"in place too": true, "in place no more": false} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, cluster.Options{Hosts: 2})

@@ -60,6 +60,7 @@ func forEachFate(t *testing.T, ways map[string]func(*testbed, pair), judge func(
 }
 
 func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
+	t.Parallel()
 	forEachFate(t, map[string]func(*testbed, pair){
 		"an upload's last byte": func(b *testbed, p pair) {
 			must(p.client.Write([]byte("upload")))
@@ -100,6 +101,7 @@ func TestEveryWayOfLosingBytesFailsTheCoflow(t *testing.T) {
 }
 
 func TestAConnectionThatLosesNothingFailsNothing(t *testing.T) {
+	t.Parallel()
 	forEachFate(t, map[string]func(*testbed, pair){
 		"a half-closed reader that does not wait for the end": func(b *testbed, p pair) {
 			p.client.CloseWrite()

@@ -49,6 +49,7 @@ func (b *testbed) awaitEndHeard(cf client.Coflow) {
 
 // It stays scheduled, and its tenant pays for each byte once.
 func TestAClaimGoesOnAfterItsCoflowHasFinished(t *testing.T) {
+	t.Parallel()
 	const before = coflow.MB
 	enginesSeal := client.Seal{Tunnels: true, Received: true, AcceptBroken: true}
 	whileOpen := func(b *testbed, cf client.Coflow, p pair) {

@@ -153,6 +153,7 @@ func byAddresses(p pair, cf client.Coflow) tunnel.Claim {
 }
 
 func TestPodsAreScheduledThroughTheirAgentsRestarts(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		overVXLAN bool
 		near, far string

@@ -26,6 +26,7 @@ func (b *podbed) service(host int, address string, backend netip.Addr) netip.Add
 }
 
 func TestAServiceIsScheduledThroughItsAgentsRestarts(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		overVXLAN, masquerades bool
 		near, far, service     string
@@ -93,6 +94,7 @@ func TestEachConnectionToAServiceIsFoundOnItsOwnBackend(t *testing.T) {
 }
 
 func TestAServiceWithOnePortListedIsAnEscape(t *testing.T) {
+	t.Parallel()
 	const unlisted = 9090
 	for name, c := range map[string]struct{ port, targetPort uint16 }{"its port": {serverPort, unlisted}, "its targetPort": {unlisted, serverPort}} {
 		t.Run(name, func(t *testing.T) {

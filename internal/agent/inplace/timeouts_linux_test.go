@@ -145,6 +145,7 @@ func TestAFailedCoflowResetsAReaderWhoseHostHearsNoLeader(t *testing.T) {
 
 // The server's agent finds only a handshake. Its answer waits for the block's agent, while the server accepts and writes.
 func TestABlockTakesNoTunnelToAServerThatHasAcceptedItLate(t *testing.T) {
+	t.Parallel()
 	inEachLanguage(t, cluster.Options{}, func(b *testbed, start func() block) {
 		start().echo(true, func() {})
 		b.expectNothingLeft()
