@@ -22,7 +22,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit race-others fetch-spark test-spark spark fetch-engines test-engines soak flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit long-scenarios other-scenarios race-others fetch-spark test-spark spark fetch-engines test-engines soak flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -68,6 +68,14 @@ lint-java:
 
 check-generated:
 	tools/check-generated
+
+# These two stages share the simulator's tests. Some single runs take minutes, and must not wait behind hundreds of short ones.
+LONG_SCENARIOS = Harsh|UndeclaredUplink|RandomRuns|PromisesHold|On400Hosts|CreditQueues|SlowPathThatFills|CrowdOfUnitProbes|WhosePortIsCut|ThousandsOfStreams
+long-scenarios:
+	$(GO_TEST) -count=1 ./internal/lab/sim -run '$(LONG_SCENARIOS)'
+
+other-scenarios:
+	$(GO_TEST) -count=1 ./internal/lab/sim -skip '$(LONG_SCENARIOS)' -exec 'nice -n 15'
 
 # race-others is the stage for every package that has none of its own.
 race-others:
