@@ -1,6 +1,7 @@
 package inplace_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -28,6 +29,19 @@ var (
 	churn = flag.Duration("churn", 8*time.Second, "how long it lasts")
 )
 
+var startOfNoise = sync.OnceValues(func() ([]byte, rand.ChaCha8) {
+	start, rest := make([]byte, 16<<20), noise().(*rand.ChaCha8)
+	rest.Read(start)
+	return start, *rest
+})
+
+// keptNoise has the bytes of noise, but draws their start only once. Drawing it for each of many fetches keeps the readers
+// from their cores, and a test would take their wait for a stall.
+func keptNoise() io.Reader {
+	start, rest := startOfNoise()
+	return io.MultiReader(bytes.NewReader(start), &rest)
+}
+
 // serveNoise answers each request, which is a size, with that many bytes.
 func serveNoise(server net.Listener) {
 	for {
@@ -38,7 +52,7 @@ func serveNoise(server net.Listener) {
 		go func() {
 			defer conn.Close()
 			for size := int64(0); binary.Read(conn, binary.BigEndian, &size) == nil; {
-				io.CopyN(conn, noise(), size)
+				io.CopyN(conn, keptNoise(), size)
 			}
 		}()
 	}
@@ -48,7 +62,7 @@ func fetch(conn net.Conn, size int64) error {
 	var count atomic.Int64
 	err := binary.Write(conn, binary.BigEndian, size)
 	if err == nil {
-		err = verify(io.LimitReader(conn, size), &count)
+		err = verifyAgainst(keptNoise(), io.LimitReader(conn, size), &count)
 	}
 	if err != io.EOF || count.Load() != size {
 		return fmt.Errorf("%d of %d bytes came from %v: %w", count.Load(), size, conn.RemoteAddr(), err)

@@ -322,8 +322,9 @@ func (b *testbed) reconfigure(host int, edit func(*config.InPlace)) {
 func noise() io.Reader { return rand.NewChaCha8([32]byte{}) }
 
 // verify reads noise until the stream ends, and adds to a count as it goes.
-func verify(r io.Reader, count *atomic.Int64) error {
-	want := noise()
+func verify(r io.Reader, count *atomic.Int64) error { return verifyAgainst(noise(), r, count) }
+
+func verifyAgainst(want, r io.Reader, count *atomic.Int64) error {
 	got := make([]byte, 64<<10)
 	expected := make([]byte, 64<<10)
 	for {

@@ -36,3 +36,21 @@ A traced copy of the last row, whose tracing added load, had ten waits of over 1
 `progress` excuses such time, and the test does not. So this looks like V2, and nothing was changed.
 
 Today's code may be worse there than the older. The sample is small, and one of its two sets of cores showed no difference. We suspect that its agents [take real time less often](../../decisions/real-time-only-on-crowded-cores.md), but did not test that.
+
+## The test's readers waited for their own process
+
+That suspect is innocent: this test's agents ask for no priority, in either build. We then ran three builds at once, two clusters of each, on four cores that two clusters alone keep four fifths busy.
+
+| code | runs with a stall of 1 s or more | the longest, s | alone on those cores, s |
+| --- | --- | --- | --- |
+| f264596e | 6 of 16 | 1.09 | 0.41 |
+| 37e62ccb, which had been suspected | 6 of 16 | 1.35 | 0.40 |
+| with [the kernel's clock](../../decisions/a-late-agents-kernel.md) | 14 of 16 | 2.72 | 0.59 |
+
+So there had been no regression, but the clock looked like one. A traced copy read `TCP_INFO` after each long read, in three processes with the clock. Of 331 reads that took over 1 s, 319 returned 32 KB or more at once, which a starved connection cannot get in one probe.
+In four more, the last byte had come within the second. The other eight could not be told. Meanwhile a sleep of 5 ms in that process took up to 0.36 s.
+The bytes lay in the socket, and their reader waited in Go's queue, behind the test's other readers and servers. We infer that the clock makes this worse because ports now stay full while their agents are late, so the readers have more to do.
+
+Drawing the payload, once for the server and again for its reader, was 36% of that process's time. It is now drawn once for all fetches. The bytes, the sizes, the faults and the limit are as before.
+
+**Not built: to date each byte's arrival.** TCP merges segments and keeps the last one's time, so a slow connection would still be blamed. **Nor do we excuse stalls of the process,** though `progress` does. The test keeps its own cores in CI.
