@@ -130,3 +130,17 @@ A whole machine pays one second, and half a machine takes about twice as long. T
 A run on 16 such cores took 2,939 s, and eight tests failed. All ran beside Spark, the simulator or the race detector's largest stages. The stages at the end, which had light neighbours, passed.
 So the stages in virtual time, which fill any cores that they get and mind no stall, now run while the rest compiles. The heavy stages go next, and the timed ones last.
 `test/e2e` has a stage of its own: it had kept eight cores for 823 s, and shared them with four other packages. `runbench` runs two clusters at once, since three left its four cores 96% busy.
+
+## The first phase
+
+On 2027-01-10 a run took 1,611 s: 461 for the first phase, and 1,150 for the rest, whose area is 1,080. The simulator's stage lasted that whole phase, but its 7,318 s of processor time are only 229 s of 32 cores.
+We ran each of its tests for up to 40 s of processor time. About 20 tests have single runs of 30 s or more, and the one that we let finish took 158. Go starts subtests last, so most of those runs began behind hundreds of short ones.
+
+| change | gain |
+| --- | --- |
+| **The long runs have a stage of their own, and the short ones yield to them.** One pattern selects the first and is skipped by the second, so each test still runs once. | At most about 120 s, by the area. |
+| **Nineteen tests in place share the three testbeds.** The stage spent 638 of 1,263 s on one test after another, many of which had only two clusters. | Four cores for that time count an eighth as much in the whole run. |
+| **`kernels` starts before two shorter stages.** | 5 s in the model. |
+| `timed-in-place` earlier | 16 s in the model. Not adopted: it would run beside Spark. |
+| a lazier garbage collector for the simulator | None: 3.78 against 3.74 s of processor time, in two scripts. |
+| the simulator at the lowest priority, beside the other stages | Not tried. It would use their idle half, which is the slack that their deadlines rely on. |
