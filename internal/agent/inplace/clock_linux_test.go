@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
 // awaitMovingWhileStopped stops all agents again and again, too briefly for the floor to begin. It returns once all streams have
@@ -47,10 +48,14 @@ func (b *testbed) awaitMovingWhileStopped(streams ...*stream) {
 	b.Fatal("a connection stood still whenever its agents did")
 }
 
+func newClockedTestbed(t *testing.T) *testbed {
+	return newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) { c.InPlace.ClockedFlows = 32 }})
+}
+
 // The links are faster than the ports, so every byte is acknowledged before its port opens again, and no packet passes then.
 // The two connections are of one coflow and take turns, so the clock's packet must change its version of IP.
 func TestConnectionsGoOnWhileTheirAgentsStandStill(t *testing.T) {
-	b := newTestbed(t, cluster.Options{Hosts: 2})
+	b := newClockedTestbed(t)
 	for host := range 2 {
 		b.run(host, "ip", "address", "add", fmt.Sprintf("fd00::%d/64", host+1), "dev", netns.Interface, "nodad")
 	}
@@ -67,7 +72,7 @@ func TestConnectionsGoOnWhileTheirAgentsStandStill(t *testing.T) {
 var clockInterface = regexp.MustCompile(`sft[io]ck[0-9a-f]+`)
 
 func TestAClockThatWasTakenApartIsMended(t *testing.T) {
-	b := newTestbed(t, cluster.Options{Hosts: 2})
+	b := newClockedTestbed(t)
 	p := b.claim(b.connect(0, 1), b.register())
 	s := flood(p.client, p.server)
 	b.await(100*coflow.KB, s)

@@ -43,6 +43,7 @@
 package inplace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -270,7 +271,7 @@ func (s *Service) Restore(a *agent.Agent, l *agent.Locked) {
 }
 
 func (s *Service) takeOverKernel() {
-	s.locked.Core().Kernel.Use(s.kernel)
+	s.locked.Core().Kernel.Use(s.kernel, cmp.Or(s.node.InPlace.ClockedFlows, lane.DefaultClocked))
 	s.restoreBook()
 	for _, conn := range s.kernel.FindAll() {
 		s.watch(conn)

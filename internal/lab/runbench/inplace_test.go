@@ -73,6 +73,7 @@ func TestFullPortsKeepToTheirCapacityAcrossStopsOfTheirAgents(t *testing.T) {
 		w.Coflows[0].Flows[i].Bytes, w.Coflows[0].Flows[i].Produce = w.Link.Over(length), 0
 	}
 	bed := inPlaceBed(t, w)
+	bed.clockedFlows = 32
 	for i := range 15 {
 		stop := fault.Fault{Kind: fault.PauseAgent, Target: i % w.Hosts, Start: time.Duration(4+i) * length / 20}
 		stop.Length = time.Duration(5+6*i) * time.Millisecond

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -298,7 +299,7 @@ func (m *machine) endClaim(s *socket) {
 // restoreClaims has a new agent take over the kernel's sockets.
 func (m *machine) restoreClaims() {
 	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
-	m.core.Kernel.Use(&m.kernel)
+	m.core.Kernel.Use(&m.kernel, cmp.Or(m.clockedFlows, lane.DefaultClocked))
 	m.core.Learn(m.local, m.kernel.setup)
 	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {

@@ -48,9 +48,14 @@ func (m *machine) enlist(s *socket) {
 	m.wind()
 }
 
+func (m *machine) isLentToClock() bool {
+	k := &m.kernel
+	return m.local < k.lendsUntil && min(k.budgets[lane.Credit].ClockFrom, k.budgets[lane.Send].ClockFrom) != coflow.Never
+}
+
 // wind starts a clock that has stopped.
 func (m *machine) wind() {
-	if m.kernel.ticksAt == 0 && len(m.kernel.listed) > 0 && m.local < m.kernel.lendsUntil {
+	if m.kernel.ticksAt == 0 && len(m.kernel.listed) > 0 && m.isLentToClock() {
 		m.kernel.ticksAt = m.now + shortestTick
 	}
 }
@@ -119,7 +124,7 @@ func (m *machine) findFirsts() (firsts [lane.Stages]*socket) {
 // tick serves the lanes that wait for as long as their ports are open, and sets the next tick.
 func (m *machine) tick() {
 	k := &m.kernel
-	if m.local >= k.lendsUntil {
+	if !m.isLentToClock() {
 		k.ticksAt = 0
 		return
 	}

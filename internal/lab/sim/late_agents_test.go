@@ -32,6 +32,7 @@ func TestPortsStayNearlyFullWhileTheirAgentsAreLate(t *testing.T) {
 	t.Parallel()
 	const hosts, link, length = 4, 400 * coflow.Mbps, 3 * time.Second
 	c := inPlace(hosts, link)
+	c.clockedFlows = 32
 	for i := range 3 {
 		mesh := workload.Coflow{ID: string(rune('a' + i)), Tenant: i % 2}
 		for src := range coflow.Host(hosts) {

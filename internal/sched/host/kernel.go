@@ -22,12 +22,27 @@ type Kernel struct {
 	terms           *lease.Terms
 }
 
-// Use names the kernel that holds the host's lanes.
-func (k *Kernel) Use(kernel lane.Kernel) { k.book.kernel = kernel }
+// Use names the kernel that holds the host's lanes. Its clock serves them while no more than so many are backlogged on both ports
+// together, since it looks at them all for each grant.
+func (k *Kernel) Use(kernel lane.Kernel, mostClocked int) {
+	k.book.kernel, k.book.mostClocked, k.book.clockedFrom = kernel, mostClocked, coflow.Never
+}
+
+// reviewClock decides for a step whether the clock is used. A packet has to start it, so the core first goes on for a while.
+func (k *Kernel) reviewClock(now coflow.Time) {
+	book := k.book
+	if book.mostClocked > 0 && k.egress.backlogs[laneBacklog]+k.ingress.backlogs[laneBacklog] <= book.mostClocked && book.kernel.HasClock() {
+		book.clockedFrom = min(book.clockedFrom, now)
+	} else {
+		book.clockedFrom = coflow.Never
+	}
+	book.isClocked = book.clockedFrom <= now-health.MaxSleep
+}
 
 // collectTokens begins a step.
 func (k *Kernel) collectTokens(now coflow.Time) {
 	if k.book.kernel != nil {
+		k.reviewClock(now)
 		for side, g := range k.terms.Gates() {
 			g.Taken(now, k.book.kernel.Taken(coflow.Side(side)))
 		}
@@ -61,7 +76,7 @@ func (k *Kernel) lend(now, next coflow.Time) coflow.Time {
 		switch {
 		case isLeft[stage]:
 			b.ClockFrom = now
-		case book.kernel.HasClock() && g.GoesByRank() && !g.IsBusyWithProbes():
+		case book.clockedFrom <= now && g.GoesByRank() && !g.IsBusyWithProbes():
 			b.ClockFrom, b.Lag = min(max(next, now), now+health.MaxSleep)+clockLag, clockLag
 		default:
 			b.ClockFrom, b.Lag, b.Growth = coflow.Never, clockLag, nil
@@ -79,6 +94,9 @@ func (k *Kernel) lend(now, next coflow.Time) coflow.Time {
 func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 	var first *gate.Flow
 	growsUntil := min(k.book.kernel.FloorBegins(), now+lendFor) - floorGap
+	if k.book.clockedFrom > now {
+		growsUntil = now
+	}
 	switch stage {
 	case lane.Ask:
 		b, first = k.egress.gate.Lend(now, growsUntil, gate.NeedAsk, 0)

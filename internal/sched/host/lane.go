@@ -33,8 +33,6 @@ const (
 	// clockedRTT is the longest round trip that the kernel's clock allows for. It has one window and one time-out for all
 	// asks, which suit the usual one.
 	clockedRTT = 3 * time.Millisecond
-	// mostClocked is the most backlogged flows of a port that is left to that clock, which looks at them all for each grant.
-	mostClocked = 256
 	// A budget's room stops growing floorGap before the floor begins. That pays at half the port's rate from then on, whatever
 	// the window holds, and the gap takes up the last burst and the credit that is still out.
 	floorGap = 10 * time.Millisecond
@@ -47,6 +45,9 @@ type laneBook struct {
 	lentAt         coflow.Time
 	lentUntil      coflow.Time
 	largestSegment coflow.Bytes
+	mostClocked    int           // See Kernel.Use.
+	clockedFrom    coflow.Time   // Since then the clock has been fit to serve the lanes, unless this is Never.
+	isClocked      bool          // It has been for long enough to be running.
 	usualRTT       time.Duration // a moving average over the looks
 }
 
@@ -163,7 +164,7 @@ func (p *lanePort) bookPassed(now coflow.Time, n coflow.Bytes) {
 
 // isLeftToClock reports whether the kernel's clock can serve all that comes first at the port, so that the core needs no timer.
 func (p *lanePort) isLeftToClock() bool {
-	if p.book.open == 0 || p.backlogs[streamBacklog] > 0 || p.backlogs[laneBacklog] > mostClocked || !p.book.kernel.HasClock() || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
+	if p.book.open == 0 || p.backlogs[streamBacklog] > 0 || !p.book.isClocked || p.terms.GatesAtFloor() || p.terms.Observing() || !p.gate.GoesByRank() {
 		return false
 	}
 	for _, need := range [...]gate.Need{gate.NeedGrant, gate.NeedAsk} {

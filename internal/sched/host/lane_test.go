@@ -107,7 +107,7 @@ type laneNet struct {
 func newLaneNet(t *testing.T, hosts int) *laneNet {
 	s := &laneNet{testNet: newTestNet(t, hosts)}
 	for _, h := range s.hosts {
-		h.Kernel.Use(&testKernel{})
+		h.Kernel.Use(&testKernel{}, 0)
 	}
 	return s
 }

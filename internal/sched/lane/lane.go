@@ -29,6 +29,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
+// DefaultClocked is how many backlogged lanes a host leaves to its kernel's clock, unless its operator has chosen.
+const DefaultClocked = 0
+
 // A Stage is one of a lane's three limits.
 type Stage uint8
 

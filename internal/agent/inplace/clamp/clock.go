@@ -57,6 +57,7 @@ func (k *Kernel) MendClock() error {
 		atomic.StoreUint32(&c.Interfaces[0], 0)
 		return fmt.Errorf("making a veth pair with the qdisc tbf: %w", err)
 	}
+	atomic.StoreInt64(&c.AwaitedSince, 0)
 	atomic.StoreUint64(&c.Namespace, k.namespace)
 	atomic.StoreUint32(&c.Interfaces[1], uint32(pair[1].Index))
 	atomic.StoreUint32(&c.Interfaces[0], uint32(pair[0].Index))

@@ -288,7 +288,7 @@ SEC("tc") int tick(struct __sk_buff *skb)
 		c->ticks_at = serve_hungry(skb, c) ? now + LONGEST_TICK * 1000 : 0;
 		return c->ticks_at ? go_round(skb, agent, winding) : BPF_DROP;
 	}
-	bool is_lent = now < agent->lends_until;
+	bool is_lent = is_lent_to_clock(agent, now);
 	bool has_work = now >= least(agent->budgets[CREDIT].clock_from, agent->budgets[SEND].clock_from) || now > c->walked_at + LONGEST_UNWALKED || is_new;
 	for (int round = 0; round < TICK_ROUNDS && is_lent && has_work; round++) {
 		find_firsts();

@@ -61,6 +61,12 @@ __noinline int enlist(__u32 number)
 	return true;
 }
 
+// is_lent_to_clock reports whether the budgets hold, and the agent lets the clock spend them now or when it is late.
+static __always_inline bool is_lent_to_clock(struct agent *agent, __s64 now)
+{
+	return now < agent->lends_until && least(agent->budgets[CREDIT].clock_from, agent->budgets[SEND].clock_from) < now + (__s64)SECOND;
+}
+
 // wind starts the clock on this core from a copy of an Ethernet frame, unless it runs. That voids any tick that is still under way.
 //
 // TCP does its sending in the ticks, and the scheduler cannot move those off a busy core. So the agent also takes a running
@@ -74,7 +80,7 @@ __noinline int wind(struct __sk_buff *skb, __u32 is_agent)
 	__s64 was = FRESH(c->ticks_at), now = bpf_ktime_get_ns();
 	__u32 core = bpf_get_smp_processor_id();
 	bool moves = is_agent && core != c->core && now > c->moved_at + (__s64)LEAST_STAY && !c->awaited_since;
-	if ((now < was + (__s64)LOST_TICK && !moves) || (now >= agent->lends_until && now <= agent->expires) || !c->interfaces[0] ||
+	if ((now < was + (__s64)LOST_TICK && !moves) || (now <= agent->expires && !is_lent_to_clock(agent, now)) || !c->interfaces[0] ||
 	    !__sync_bool_compare_and_swap(&c->ticks_at, was, now))
 		return 0;
 	c->core = core;
