@@ -236,6 +236,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md)
 - 2027-01-10 [What a grant costs an agent in place](decisions/what-a-grant-costs.md)
 - 2027-01-10 [Every run says where its time went](decisions/the-table-of-time.md)
+- 2027-01-10 [What fills in the leader in a burst, and at a change of leader](decisions/the-leader-in-a-burst.md)
 - 2027-01-08 [Fresh seeds in place](measurements/fresh-seeds-in-place.md)
 - 2027-01-08 [Torture on fresh seeds, before release 0.3.0](measurements/torture-before-the-release.md)
 - 2027-01-08 [The targets for racks and for the order](measurements/targets-for-racks-and-the-order.md)

@@ -76,7 +76,7 @@ A rolling restart in the burst was not run, so U13 stays open. At 2,000 hosts ca
 
 **Why one leader misses.** It is five times above the roofline at both sizes, and no part is large. Among 20,000 hosts, with the start included, system calls have 16% of its time, reading calls 14%, writing 11%, Go's scheduler 10%, applying reports 8%, plans 6% and the log 4%. Those parts overlap.
 At 1,200 hosts, the log's batches, Go's scheduler and its monitor thread had about half. So the excess is in wake-ups and cold caches, which the roofline leaves out: each call wakes a reader and a writer of its own connection.
-At 20,000 the load takes 9.5 cores beside the three members, and the burst has 2.6 times the arrivals. Registrations take 13 to 112 ms before it, and 1.4 s in it. We have not shown whether the machine, a serial stage or the pacing is the limit there.
+At 20,000 the load takes 9.5 cores beside the three members, and the burst has 2.6 times the arrivals. Registrations take 13 to 112 ms before it, and 1.4 s in it. [A later entry](the-leader-in-a-burst.md) shows what fills there.
 The next steps are to serve calls in rounds, as reports are, and then [cells](cells.md).
 
 ## What did not work, or was not built
