@@ -21,7 +21,7 @@ All runs are emulated, on a quiet machine of 32 virtual cores that three members
 | 3. A ticket from before the term waited for the planner. | Calls that were due in the first 200 ms after a kill all ended at 600 ms, after later ones. | A ticket that is under 500 ms old has no count to keep, whatever its term. |
 | 4. A new leader told its planner of every coflow before it answered any call. | `prepared_in` was 42 to 88 ms among 10,000 hosts, even with the lists shared and not copied. Most of that is allocation. | Calls go ahead between the replay's steps. It is now 1 to 4 ms, and once 45. |
 | 5. The intake never caught up. | After a planned stop it held 3,200 to 4,600 proposals for 3 s, with a lag of about 100 ms. It kept to its top pace until it was empty, and seals counted against that. | Seals are free, and the pace doubles twice once nothing lags. 9,700 are now gone in 0.5 s. |
-| 6. A new term paces itself. | The lag counts from the term's start, which rule 4 made earlier. The pace fell to a twentieth while 18 entries were in the log. | **Not changed.** [A patch](the-leader-in-a-burst-grace.patch) of one line paces nothing in a term's first 800 ms. It has not been timed, and may deepen an overload. |
+| 6. A new term paces itself. | The lag counts from the term's start, which rule 4 made earlier. The pace fell to a twentieth while 18 entries were in the log. | **Not changed.** [A patch](the-leader-in-a-burst-grace.patch) of one line paces nothing in a term's first 800 ms. It may deepen an overload. Its only runs had 20 to 27% of their time stolen: the longest waits at 10,000 were 1,166 and 14,262 ms, the second with 155 expired leases, and 20,000 did not recover. |
 
 A new leader also gets its heap's room at once, a full batch of the log is not paced, and a call's entry is decoded before the log's goroutine gets it. None of those was timed by itself.
 
