@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // On a listed port each byte is either in a coflow's count or on its connection's bill (bill.go). Both hosts add to the count, and
@@ -55,7 +56,9 @@ func (cl *claim) mayCount() bool {
 	if s := cl.sender; s != nil && s.flow != nil {
 		cl.part.acceptedAt = max(cl.part.acceptedAt, s.flow.out.ResumedAt)
 	}
-	return cl.part.acceptedAt > cl.conn.service.returnedAt
+	s := cl.conn.service
+	hasJustReturned := clock.Now() > s.renewedAt+longAbsence // A count may come before the next heartbeat, even in a step that the pause has split.
+	return cl.part.acceptedAt == coflow.Never || cl.part.acceptedAt > s.returnedAt && !hasJustReturned
 }
 
 // noteJudgesWord takes the reason for which a claim or its outbound flow has ended. A judge that has lost its notes has lost its

@@ -147,6 +147,19 @@ func (s *Site) Do(arguments ...string) string {
 	return out
 }
 
+// Stdout is Do, but leaves out the remarks on standard error.
+func (s *Site) Stdout(arguments ...string) string {
+	s.t.Helper()
+	var remarks strings.Builder
+	cmd := s.Command(arguments...)
+	cmd.Stderr = &remarks
+	out, err := cmd.Output()
+	if err != nil {
+		s.t.Fatal(fmt.Sprintf("shufflefair %.1000s: %v\n%s", strings.Join(arguments, " "), err, &remarks))
+	}
+	return strings.TrimSpace(string(out))
+}
+
 // Node returns a node's daemon, whether or not it runs.
 func (s *Site) Node(name string) *Daemon {
 	s.mu.Lock()

@@ -36,6 +36,8 @@ A standing claim has no count. Its receivers billed what their cores saw, which 
 **One more.** With a restart of the opener's agent added, the test of a long absence billed 300,000 of 800,000. A release had reached the new agent before it had looked up the hosts' addresses.
 So it took the connection for one that leaves the cluster, and let it run free and unbilled for good. Such a connection is now held until the first sweep.
 
+**And one in the mend.** A paused agent noticed its absence only at its next heartbeat, and could count first. 3 of 20 runs then billed 1,000,000 of 800,000. A count now reads the clock itself.
+
 ## A crash
 
 The kernel's totals and the book go with the host. The disk has all but the last quarter of a second, and nothing that moved while the agent was down.
