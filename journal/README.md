@@ -233,7 +233,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [TCP's window does not restart after a pause](decisions/no-restart-after-idling.md)
 - 2027-01-10 [Why lanes matched worse than streams](decisions/matching-lanes.md)
 - 2027-01-10 [A head start gains too little for the room that it takes](decisions/a-head-start.md), not adopted
-- 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md)
+- 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md), off by default
 - 2027-01-10 [What a grant costs an agent in place](decisions/what-a-grant-costs.md)
 - 2027-01-10 [Every run says where its time went](decisions/the-table-of-time.md)
 - 2027-01-10 [What fills in the leader in a burst, and at a change of leader](decisions/the-leader-in-a-burst.md)
