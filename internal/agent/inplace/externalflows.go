@@ -160,6 +160,7 @@ func (x *externalFlows) review() {
 			x.wake(a)
 			x.bill(a, delivered)
 		}
+		a.ForgetCrowds()
 		for side, granted := range a.granted {
 			a.advance[side], a.granted[side] = granted*coflow.Bytes(advanceTime)/coflow.Bytes(period), 0
 			if want, _ := a.Queue(coflow.Side(side)); want == 0 {

@@ -35,6 +35,7 @@ type Account struct {
 type queue struct {
 	waiters []bpfWaiter
 	want    coflow.Bytes // of them all
+	crowd   uint32       // the most that a deal has left, since the last ForgetCrowds
 }
 
 // A Turn is a part of what a waiter wants.
@@ -176,10 +177,23 @@ func (a *Account) deal(turns []Turn, side coflow.Side, unheld bool) []Turn {
 		}
 		turns = append(turns, Turn{turn, purse})
 	}
+	q.crowd = max(q.crowd, uint32(len(q.waiters)))
+	if q.crowd > atomic.LoadUint32(&purse.Crowd) {
+		atomic.StoreUint32(&purse.Crowd, q.crowd)
+	}
 	if len(q.waiters) == 0 { // A waiter that came before this has rung no bell, so the caller must then ask HasNews.
 		atomic.StoreUint32(&purse.HasQueue, 0)
 	}
 	return turns
+}
+
+// ForgetCrowds has the kernel go by those since the last call.
+func (a *Account) ForgetCrowds() {
+	for side := range a.queues {
+		q := &a.queues[side]
+		atomic.StoreUint32(&a.shared.Purses[side].Crowd, q.crowd)
+		q.crowd = uint32(len(q.waiters))
+	}
 }
 
 // Serve tells the senders of their turns. It may run beside other calls. This host's TCP does its sending during the call.

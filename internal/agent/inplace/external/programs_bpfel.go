@@ -57,6 +57,7 @@ type bpfConnection struct {
 	FirstWindow   uint32
 	Mss           uint32
 	RoundTripUs   uint32
+	QueuedUs      uint32
 	HasBegun      uint8
 	IsHeard       uint8
 	IsUnsafe      uint8
@@ -68,6 +69,7 @@ type bpfConnection struct {
 	IpStart       [3]uint32
 	Stamp         uint32
 	Echo          uint32
+	_             [4]byte
 	StampedAt     uint64
 }
 
@@ -96,7 +98,7 @@ type bpfPurse struct {
 	Granted  int64
 	Spent    int64
 	HasQueue uint32
-	Unused   uint32
+	Crowd    uint32
 }
 
 type bpfTerms struct {
