@@ -40,6 +40,7 @@ type externalAccount struct {
 	advance  [2]coflow.Bytes
 	granted  [2]coflow.Bytes // since the last review
 	activeAt coflow.Time
+	isKnown  bool // It has had a review. A new cgroup's tenant is found only after that, so the first bill waits.
 }
 
 // An externalBill is an account's number, and its total as of a commit.
@@ -158,8 +159,11 @@ func (x *externalFlows) review() {
 		if isActive {
 			x.followOwner(a)
 			x.wake(a)
+		}
+		if a.isKnown {
 			x.bill(a, delivered)
 		}
+		a.isKnown = true
 		a.ForgetCrowds()
 		for side, granted := range a.granted {
 			a.advance[side], a.granted[side] = granted*coflow.Bytes(advanceTime)/coflow.Bytes(period), 0

@@ -35,8 +35,9 @@ type Lodging struct {
 	Pins string
 	// Maps are "slot_numbers", whose keys are the connections that are held here, "cluster" and "agents".
 	Maps map[string]*ebpf.Map
-	// The value of "agents" has 8 bytes at each of these offsets. The secret is 0 once the programs have retired.
-	SecretAt, UnheldAt uint32
+	// Offsets say where the value of "agents" has its fields. The secret is 0 once the programs have retired. The floor's tally
+	// and its total are those of the egress port, and the ingress port's lie one stride further on.
+	Offsets map[string]uintptr
 }
 
 // Lodging may run beside other calls.
@@ -45,8 +46,14 @@ func (k *Kernel) Lodging() Lodging {
 	for _, name := range []string{"slot_numbers", "cluster", "agents"} {
 		maps[name] = k.loaded.Maps[name]
 	}
-	unheldAt := unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld)
-	return Lodging{Pins: k.pins, Maps: maps, SecretAt: uint32(unsafe.Offsetof(k.agent.Secret)), UnheldAt: uint32(unheldAt)}
+	a := k.agent
+	return Lodging{Pins: k.pins, Maps: maps, Offsets: map[string]uintptr{
+		"secret_at":    unsafe.Offsetof(a.Secret),
+		"unheld_at":    unsafe.Offsetof(a.Floor) + unsafe.Offsetof(a.Floor.Unheld),
+		"tally_at":     unsafe.Offsetof(a.FloorPorts) + unsafe.Offsetof(a.FloorPorts[0].Tally),
+		"paid_at":      unsafe.Offsetof(a.FloorPorts) + unsafe.Offsetof(a.FloorPorts[0].Paid),
+		"floor_stride": unsafe.Sizeof(a.FloorPorts[0]),
+	}}
 }
 
 // SetGuests replaces the guests, which the Kernel then owns. Pods get them in the next FollowPods. It may run beside other calls.

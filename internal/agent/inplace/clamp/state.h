@@ -5,11 +5,11 @@
 #pragma once
 
 #include "basics.h"
+#include "tally.h"
 
 #define MAX_CONNS 32768
 #define DEPARTURES 16
 #define LANE_TICKS 16
-#define PORT_TICKS 64
 #define TICK_SHIFT 19 // These two are lane.Tick and lane.Ticks.
 #define TICKS 256
 #define LOGGED_GRANTS 32768 // Both ports of 25 Gbps make fewer in 100 ms.

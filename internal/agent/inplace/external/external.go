@@ -8,7 +8,7 @@
 //	the core steps   an account with a queue waits at the gate as one flow, and what it is granted is dealt to its queue in turn
 //	after the step   the kernel tells each of those senders of its wider window
 //
-// The programs are package clamp's guests, and outlive the agent as those do. They then pay windows from a floor of their own.
+// The programs are package clamp's guests, and outlive the agent as those do. They then pay windows from the same floor.
 //
 //	external.go     loading the programs, and their terms
 //	list.go         the addresses that count as external
@@ -93,9 +93,10 @@ func (k *Kernel) load(lodging clamp.Lodging) error {
 			m.Pinning = ebpf.PinByName
 		}
 	}
-	err = errors.Join(spec.Variables["secret_at"].Set(lodging.SecretAt), spec.Variables["unheld_at"].Set(lodging.UnheldAt))
-	if err != nil {
-		return err
+	for name, offset := range lodging.Offsets {
+		if err := spec.Variables[name].Set(uint32(offset)); err != nil {
+			return err
+		}
 	}
 	k.loaded, err = ebpf.NewCollectionWithOptions(spec, ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: lodging.Pins}, MapReplacements: lodging.Maps})
 	return err
@@ -156,7 +157,7 @@ func removePins(directory string) (err error) {
 }
 
 // Heartbeat says that the agent deals windows until some time. From then on the kernel pays so many bytes in each
-// lane.FloorWindow, each way.
+// lane.FloorWindow, each way, less what it pays to other connections.
 func (k *Kernel) Heartbeat(until coflow.Time, capacity coflow.Rate, floor coflow.Bytes) {
 	atomic.StoreUint32(&k.terms.Rate, uint32(max(capacity.Over(time.Millisecond), 1)))
 	atomic.StoreUint64(&k.terms.Floor, uint64(floor))

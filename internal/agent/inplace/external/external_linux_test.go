@@ -155,11 +155,36 @@ func TestADeadAgentLeavesTheFloorAndResetsNothing(t *testing.T) {
 	restart := b.killAgent()
 	endDownloads()
 	endUploads()
-	b.client(etl).expectHeld(2, 2*coflow.MB, b.capacity*0.6) // The floor's bucket begins full.
+	b.client(etl).expectHeld(2, 2*coflow.MB, b.capacity*0.55) // A transfer can span one window more than it lasts.
 
 	restart()
 	c.expectHeld(2, 2*coflow.MB, b.capacity*1.2) // So do the windows.
 	b.expectUsage("etl")
+}
+
+// The store's connections take their windows at once, and the rival's at a pace.
+func TestBothKindsOfConnectionShareOneFloor(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, setup{hasPeer: true})
+	b.serve(b.on(1), listedPort)
+	reads, rival := b.client(etl), b.clientIn(b.on(0), bi, netip.AddrPortFrom(b.network.Addr(1), listedPort))
+	b.together(4, func() error { return rival.get(10 * coflow.KB) })
+	b.killAgent()
+	moved, began := b.moved.Load(), time.Now()
+	defer b.repeat(12, func() error { return reads.get(100 * coflow.KB) })()
+	defer b.repeat(4, func() error { return rival.get(100 * coflow.KB) })()
+	b.await("both had moved", func() bool { return min(reads.downloaded.Load(), rival.downloaded.Load()) > 4e6 || t.Failed() })
+	moved = b.moved.Load() - moved
+	if most := (promised * b.capacity / 2).Over(time.Since(began) + 200*time.Millisecond); coflow.Bytes(moved) > most {
+		t.Errorf("the port has carried %d bytes, want at most %v", moved, most)
+	}
+}
+
+func TestAnEntryWithNoPortHoldsTheConnectionsThatItsHostOpens(t *testing.T) {
+	b := newTestbed(t, setup{edit: func(c *config.Cluster) { c.InPlace.External[0].Ports = config.PortRange{First: 1, Last: 65535} }})
+	b.serve(b.on(0), storePort)
+	b.clientIn(b.on(storeHost), etl, netip.AddrPortFrom(b.network.Addr(0), storePort)).expectHeld(1, 3*coflow.MB, b.capacity)
+	b.expectUsage(cluster.DefaultTenant)
 }
 
 func TestEachByteIsBilledOnceThroughKills(t *testing.T) {

@@ -107,7 +107,7 @@ type bpfTerms struct {
 	Floor       uint64
 	Rate        uint32
 	Life        uint32
-	FloorPaidAt [2]uint64
+	Tallies     [2][64]uint64
 	NextAccount uint32
 	Escaped     uint32
 }
@@ -149,7 +149,10 @@ const (
 	bpfProgOnIngress          = "on_ingress"
 	bpfProgOnIngressIp        = "on_ingress_ip"
 	bpfProgServe              = "serve"
+	bpfVarFloorStride         = "floor_stride"
+	bpfVarPaidAt              = "paid_at"
 	bpfVarSecretAt            = "secret_at"
+	bpfVarTallyAt             = "tally_at"
 	bpfVarUnheldAt            = "unheld_at"
 )
 
@@ -221,8 +224,11 @@ type bpfMapSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfVariableSpecs struct {
-	SecretAt *ebpf.VariableSpec `ebpf:"secret_at"`
-	UnheldAt *ebpf.VariableSpec `ebpf:"unheld_at"`
+	FloorStride *ebpf.VariableSpec `ebpf:"floor_stride"`
+	PaidAt      *ebpf.VariableSpec `ebpf:"paid_at"`
+	SecretAt    *ebpf.VariableSpec `ebpf:"secret_at"`
+	TallyAt     *ebpf.VariableSpec `ebpf:"tally_at"`
+	UnheldAt    *ebpf.VariableSpec `ebpf:"unheld_at"`
 }
 
 // bpfObjects contains all objects after they have been loaded into the kernel.
@@ -274,8 +280,11 @@ func (m *bpfMaps) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfVariables struct {
-	SecretAt *ebpf.Variable `ebpf:"secret_at"`
-	UnheldAt *ebpf.Variable `ebpf:"unheld_at"`
+	FloorStride *ebpf.Variable `ebpf:"floor_stride"`
+	PaidAt      *ebpf.Variable `ebpf:"paid_at"`
+	SecretAt    *ebpf.Variable `ebpf:"secret_at"`
+	TallyAt     *ebpf.Variable `ebpf:"tally_at"`
+	UnheldAt    *ebpf.Variable `ebpf:"unheld_at"`
 }
 
 // bpfPrograms contains all programs after they have been loaded into the kernel.

@@ -1,6 +1,7 @@
 package external_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -19,7 +20,7 @@ import (
 // BenchmarkStore measures one tenant's HTTPS traffic with a store on shaped links, alone and then beside another tenant's small
 // fetches between two hosts. Run it as root, with -benchtime 1x. journal/decisions/hosts-with-no-agent.md has its results.
 func BenchmarkStore(b *testing.B) {
-	for _, load := range []string{"endless", "single", "pooled", "woken", "fresh", "capped", "upload"} {
+	for _, load := range []string{"endless", "single", "pooled", "woken", "fresh", "capped", "dead", "upload"} {
 		for _, roundTrip := range []time.Duration{0, 20 * time.Millisecond} {
 			for _, congestion := range []string{"cubic", "bbr"} {
 				for _, arm := range []string{"plain", "external"} {
@@ -46,6 +47,8 @@ func (b *testbed) startLoad(load string) (finish func()) {
 	connections := 8
 	if load == "single" {
 		connections = 1
+	} else if load == "dead" {
+		b.killAgent()
 	} else if load == "capped" { // Each connection waits long for its turns.
 		connections = 64
 		b.apply("[tenants.etl]\ncap = '10Mbps'", false)
@@ -56,6 +59,8 @@ func (b *testbed) startLoad(load string) (finish func()) {
 			return c.put(2 * coflow.MB)
 		case "capped":
 			return c.get(100 * coflow.KB)
+		case "dead":
+			return c.get(coflow.MB)
 		case "fresh":
 			defer c.http.CloseIdleConnections()
 			return c.get(unevenSize())
@@ -111,7 +116,7 @@ func measure(report *testing.B, b *testbed, load string) {
 	var watching sync.WaitGroup
 	var peak coflow.Rate
 	watching.Go(func() { peak = must(b.network.Peak(ctx, 100*time.Millisecond)) })
-	agent := must(procfs.NewProc(b.AgentPID(0)))
+	agent := must(procfs.NewProc(cmp.Or(b.AgentPID(0), b.AgentPID(1))))
 	moved, counts, spent, began := b.moved.Load(), must(b.network.TCPCounts("RetransSegs")), must(agent.Stat()).CPUTime(), time.Now()
 	time.Sleep(span)
 	seconds := time.Since(began).Seconds()
