@@ -76,6 +76,7 @@ func Orphans(pins []string) []string { return available().orphans(pins) }
 func Remove(pins ...string) (err error) {
 	deleteFilters(pins)
 	for _, pin := range pins {
+		detachLink(pin)
 		err = errors.Join(err, os.Remove(pin))
 	}
 	return err

@@ -74,6 +74,14 @@ func (tcx) inFront(h Hook) (others []ebpf.ProgramID, err error) {
 	return nil, ErrDetached
 }
 
+// detachLink does at once what the kernel does some time after a link's last pin has gone. Until then its program would pass for
+// another tool's.
+func detachLink(pin string) {
+	if pinned, err := link.LoadPinnedLink(pin, nil); err == nil {
+		_ = errors.Join(pinned.Detach(), pinned.Close()) // Not every kind of link can be detached.
+	}
+}
+
 // linkedProgram returns 0 if there is no such link.
 func linkedProgram(pin string) ebpf.ProgramID {
 	pinned, err := link.LoadPinnedLink(pin, nil)
