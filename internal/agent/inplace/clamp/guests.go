@@ -46,13 +46,12 @@ func (k *Kernel) Lodging() Lodging {
 	for _, name := range []string{"slot_numbers", "cluster", "agents"} {
 		maps[name] = k.loaded.Maps[name]
 	}
-	a := k.agent
 	return Lodging{Pins: k.pins, Maps: maps, Offsets: map[string]uintptr{
-		"secret_at":    unsafe.Offsetof(a.Secret),
-		"unheld_at":    unsafe.Offsetof(a.Floor) + unsafe.Offsetof(a.Floor.Unheld),
-		"tally_at":     unsafe.Offsetof(a.FloorPorts) + unsafe.Offsetof(a.FloorPorts[0].Tally),
-		"paid_at":      unsafe.Offsetof(a.FloorPorts) + unsafe.Offsetof(a.FloorPorts[0].Paid),
-		"floor_stride": unsafe.Sizeof(a.FloorPorts[0]),
+		"secret_at":    unsafe.Offsetof(k.agent.Secret),
+		"unheld_at":    unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld),
+		"tally_at":     unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Tally),
+		"paid_at":      unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Paid),
+		"floor_stride": unsafe.Sizeof(k.agent.FloorPorts[0]),
 	}}
 }
 
