@@ -51,7 +51,8 @@ func (b *testbed) expectUsage(tenant string) {
 		answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
 		billed = 0
 		for _, row := range answer.GetRows() {
-			if billed += int64(row.Bytes); row.Tenant != tenant {
+			billed += int64(row.Bytes)
+			if row.Tenant != tenant {
 				b.Fatalf("%v is not the bill of %s", row, tenant)
 			}
 		}
