@@ -37,7 +37,8 @@ A shuffle among eight hosts met one in about a tenth of all cases, by arithmetic
 | An untouched allocation | Not built. It would count in every measure of the heap. |
 | **`GOGC` follows the live heap, from 600 down to 100** | Chosen. It costs at most 24 MB, and nothing once the heap is that large. |
 
-So this gain rests on the arithmetic, and no run has shown it in the tail.
+So this gain rests on the arithmetic. Seven later pairs of runs against `GOGC=100`, on a machine that was very busy, showed neither gain nor harm.
+On that machine, four pairs with and without all of this entry's changes could not be told apart either: the small p99 was 16 to 28 in all.
 
 **Descriptors.** Linux doubles a process's table when it is full, and waits for a grace period meanwhile. A loop of `socket` calls stopped for 27 to 31 ms at each of 256, 512, 1,024 and 2,048 descriptors. Go makes that call without giving up its processor, so an agent with one thread stops altogether.
 Agents and coordinators now grow the table at their start. The benchmark's jobs still meet those stalls, as their rivals do.

@@ -54,6 +54,16 @@ Built and dropped: a request that fits a packet need not wait for the token buck
 With 15% of the time stolen, `crowded`'s small p99 was 1,360, and flows of 30 to 150 KB took 3 to 7 s. We suspected the allowance, and were wrong.
 We staged it with a spinner on each core, and logged each decision of one ingress gate. Its agent gave about one frame in each step, and stepped every 10 to 100 ms. So the port carried less than its slice.
 For 4 s every grant went to overdue bytes and probes, which rightly go before the top queues. Their rank also barred the kernel from granting. So this is a matter of throughput, and no change of the order can mend it without breaking `tenant_share`.
+Letting the top queues earn a part of the overdue bytes, as probes do, would move that promise's limit up by the same part on every slow host. It was not built.
+
+The same staging, with 5 hosts on four cores and a sixth of each stolen, then compared the agent's own matching with the kernel's clock, in turn. The machine was quieter by then, and neither collapsed.
+
+| | mean CCT, ms | small p50 | small p99 |
+| --- | --- | --- | --- |
+| the agent matches | 1,150; 910; 994 | 22; 18; 16 | 73; 76; 61 |
+| the clock matches (`a83d6a37`, with the changes of this entry) | 678; 807; 751 | 35; 44; 49 | 168; 221; 170 |
+
+So the clock keeps the bulk moving, and that takes the cores from the small shuffles' claims, or so we suppose.
 
 ## `habits`
 
