@@ -60,7 +60,7 @@ type InPlace struct {
 	DefaultTenant  string            `toml:"default_tenant,omitempty"`
 
 	// A connection with one of these servers, which have no agent, is scheduled by this host's alone, and belongs to a tenant by
-	// the same rules. Beside one team's reads from an object store, another's queries then took a quarter of the time. It is off
+	// the same rules. Beside one team's reads from an object store, another's queries then took 4 s and not 14. It is off
 	// because only the operator knows the addresses. List every store that jobs read or write much of. See
 	// journal/decisions/hosts-with-no-agent.md.
 	External Destinations `toml:"external,omitempty"`
