@@ -35,8 +35,8 @@ const (
 	fineHosts   = 128
 )
 
-// searchLimit is how long the search for an order of one name's calls may take.
-const searchLimit = 10 * time.Second
+// searchLimit is how many steps the search for an order of one name's calls may take, which is about 10 s of a core.
+const searchLimit = 30_000_000
 
 // Grain is what Condense rounds times down to, since finer ones would be half of a digest. The run's Skew must include it.
 const Grain = 100 * time.Microsecond
@@ -50,7 +50,7 @@ type Audit struct {
 	digests        []*digest // nil for a host of which nothing is known
 	history        *record.History
 
-	searchLimit time.Duration
+	searchLimit int
 }
 
 // New starts the audit of a run, whose End need not be known yet.

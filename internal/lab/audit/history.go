@@ -21,9 +21,26 @@ type entry struct {
 	sealed bool
 }
 
-var registryModel = porcupine.Model{
-	Init: func() any { return entry{} },
-	Step: func(state, input, _ any) (bool, any) { return state.(entry).step(input.(*record.Call)) },
+// search looks for an order that explains some calls, and gives up after so many steps. A limit in seconds would make the
+// verdict depend on the machine's other work.
+func search(operations []porcupine.Operation, steps int) porcupine.CheckResult {
+	found := porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return entry{} },
+		Step: func(state, input, _ any) (bool, any) {
+			steps--
+			if steps < 0 { // The search then soon runs out of orders to try.
+				return false, state
+			}
+			return state.(entry).step(input.(*record.Call))
+		},
+	}, operations)
+	switch {
+	case found:
+		return porcupine.Ok
+	case steps < 0:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
 }
 
 // step applies a call to the entry, and reports whether the call's answer is possible.
@@ -65,7 +82,7 @@ func (e entry) mayBecome(state coflow.State) bool {
 	return state != coflow.Cancelled && (!state.Finished() || e.sealed)
 }
 
-// After so many histories have proved too tangled, the rest get a hundredth of the time. The promise is void by then, and
+// After so many histories have proved too tangled, the rest get a hundredth of the steps. The promise is void by then, and
 // a run that has collapsed can leave thousands of them.
 const fewTangled = 8
 
@@ -76,7 +93,7 @@ func (m *merge) checkHistory(r *registration, e *evidence) {
 	if m.tangled.Load() >= fewTangled {
 		limit /= 100
 	}
-	switch porcupine.CheckOperationsTimeout(registryModel, operations, limit) {
+	switch search(operations, limit) {
 	case porcupine.Unknown:
 		m.tangled.Add(1)
 		e.durable.undecided++
@@ -142,7 +159,7 @@ func (m *merge) reportCulprit(r *registration, operations []porcupine.Operation,
 				begun = append(begun, op)
 			}
 		}
-		if porcupine.CheckOperationsTimeout(registryModel, begun, m.searchLimit) == porcupine.Illegal {
+		if search(begun, m.searchLimit) == porcupine.Illegal {
 			return 1
 		}
 		return -1

@@ -29,8 +29,8 @@ type merge struct {
 	clockError time.Duration // how far two machines' readings of one moment may differ
 	patience   time.Duration
 
-	searchLimit time.Duration
-	tangled     atomic.Int64 // So many searches have run out of time.
+	searchLimit int
+	tangled     atomic.Int64 // So many searches have run out of steps.
 
 	digests    []*digest
 	missing    int // hosts whose applications' events may be incomplete
@@ -363,7 +363,7 @@ func (m *merge) verdicts() map[string]report.Verdict {
 		}
 	}
 	if n := m.durable.undecided; n > 0 {
-		void(report.RegistrationDurable, "%d histories were too tangled to decide in the time that each had, at most %v", n, m.searchLimit)
+		void(report.RegistrationDurable, "%d histories were too tangled to decide in the steps that each had, at most %d", n, m.searchLimit)
 	}
 	if n := m.capacity.undecided; n > 0 {
 		void(report.PortCapacity, "%d windows went over by bytes that were sent or recorded late, after what may have been a stall too brief for the probes", n)

@@ -586,14 +586,14 @@ func TestWhatTheRecordCannotDecideIsVoid(t *testing.T) {
 		{"a gap in a reader's events", report.ExactlyOnce, 5 * sec, readerHasAGap},
 		{"that gap, for the ending", report.CompleteAfterAck, 5 * sec, readerHasAGap},
 		{"a gap in the events of a gate that lives", report.PortCapacity, 5 * sec, func(s *scene) { s.emit(1, 1500*ms, trace.Event{Kind: record.GateLost}) }},
-		{"a search that runs out of time", report.RegistrationDurable, 5 * sec, tangled},
+		{"a search that runs out of steps", report.RegistrationDurable, 5 * sec, tangled},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			s := newScene(c.length)
 			c.write(s)
 			a := s.feed()
-			a.searchLimit = 100 * ms
+			a.searchLimit = searchLimit / 100
 			findings := a.Finish(s.run.End, &s.history)
 			v := findings.Promises[c.promise]
 			if !v.Void || !v.Held || v.Note == "" {
