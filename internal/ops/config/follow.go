@@ -59,6 +59,7 @@ func (c *Cluster) agentKeys() []agentKey {
 		{"in_place.interfaces", &c.InPlace.Interfaces},
 		{"in_place.pins", &c.InPlace.Pins},
 		{"in_place.probe_port", &c.InPlace.ProbePort},
+		{"in_place.clocked_flows", &c.InPlace.ClockedFlows},
 		{"in_place.pods", &c.InPlace.Pods},
 		{"in_place.pod_tenant", &c.InPlace.PodTenant},
 		{"in_place.pod_tenants", &c.InPlace.PodTenants},
