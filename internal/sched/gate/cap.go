@@ -167,15 +167,30 @@ func (g *Gate) easeCaps(now coflow.Time) coflow.Time {
 
 // isHeld reports whether a flow must wait for its tenant's cap. A sender stops asking first, and uses the credit that it has.
 func (g *Gate) isHeld(f *Flow, need Need) bool {
-	h := f.coflow.tenant.hold
-	if f.bound > 0 {
-		h = max(h, f.coflow.tenant.uplinkCap.hold)
-	}
+	h := f.hold()
 	return h != holdNone && !f.state.Probed && (h == holdAll || need == g.asideNeed() && !g.Urgent(f))
+}
+
+func (f *Flow) hold() hold {
+	if f.bound > 0 {
+		return max(f.coflow.tenant.hold, f.coflow.tenant.uplinkCap.hold)
+	}
+	return f.coflow.tenant.hold
 }
 
 // Capped reports whether the flow's tenant has a cap.
 func (f *Flow) Capped() bool { return f.Joined() && f.coflow.tenant.leastCap > 0 }
+
+// WithinCap returns how many of n bytes the caps of the flow's tenant would let a small coflow have at once.
+func (f *Flow) WithinCap(n coflow.Bytes) coflow.Bytes {
+	switch {
+	case !f.Capped():
+		return n
+	case f.hold() == holdAll:
+		return 0
+	}
+	return min(n, f.coflow.tenant.leastCap.Over(capFrame))
+}
 
 // LowestCap is that of the tenants that have flows here, or else the port's capacity.
 func (g *Gate) LowestCap() coflow.Rate {

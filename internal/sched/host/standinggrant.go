@@ -178,7 +178,8 @@ func (a *standingAccount) longestShortMessage(f *flow) coflow.Bytes {
 func (a *standingAccount) payForShortMessage(now coflow.Time, f *flow, n coflow.Bytes) bool {
 	rate := a.terms.GateCapacity() * shortShare
 	own, tenants := max(f.lane.shortPaidAt, now)+rate.Time(n), max(a.shortPaidAt[f.Tenant()], now)+rate.Time(n)
-	if own-now > rate.Time(shortMessage) || tenants-now > rate.Time(max(a.terms.GateCapacity().Over(shortBurst), 4*shortMessage)) {
+	burst := f.gated.WithinCap(max(a.terms.GateCapacity().Over(shortBurst), 4*shortMessage)) // A probe would pass the cap.
+	if own-now > rate.Time(shortMessage) || tenants-now > rate.Time(burst) {
 		return false
 	}
 	if a.shortPaidAt == nil {
