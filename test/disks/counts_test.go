@@ -445,7 +445,7 @@ func retryAfterTheCompletion(t *testing.T, run func(s *site, retry func())) {
 		t.Error("1000 bytes were read, and a count of 0 passes for exact")
 	}
 	var usage string
-	if !eventually(time.Minute, func() bool { usage = s.Stdout("usage", "--csv"); return strings.HasSuffix(usage, ",1000") }) || strings.Count(usage, "\n") != 1 {
+	if !eventually(time.Minute, func() bool { usage = s.Usage("--csv"); return strings.HasSuffix(usage, ",1000") }) || strings.Count(usage, "\n") != 1 {
 		t.Errorf("1000 bytes were read, and usage is %s", usage)
 	}
 }

@@ -244,7 +244,7 @@ func (s *site) expectStoredCounts(release string, unreported int) {
 	want["ads,"] += unreported
 	var now string
 	if !eventually(30*time.Second, func() bool {
-		now = s.Stdout("usage", "--from", "2027-01-01", "--csv")
+		now = s.Usage("--from", "2027-01-01", "--csv")
 		return !strings.Contains(now, "withheld") && maps.Equal(bytesByApplication(now), want) && (unreported > 0 || strings.TrimSpace(now) == strings.TrimSpace(then))
 	}) {
 		s.Errorf("the usage is\n%s\nand should be %d bytes more than\n%s", now, unreported, then)
@@ -361,7 +361,7 @@ func (s *site) expectLaterBytesInUsage(release string) {
 	}
 	var table string
 	if !eventually(30*time.Second, func() bool {
-		table = s.Stdout("usage", "--from", "2027-01-01", "--csv")
+		table = s.Usage("--from", "2027-01-01", "--csv")
 		return total(table) >= want
 	}) {
 		s.Errorf("the usage has less than %d bytes:\n%s", want, table)

@@ -389,6 +389,7 @@ func TestALateRefusalResetsTheServerToo(t *testing.T) {
 	p := b.promiseUploadAndEncrypt(true)
 	b.check(p.server.SetKeepAlive(false))
 	b.expectEndedForEncryption(p)
+	p.server.SetReadDeadline(time.Now().Add(2 * time.Second))
 	if _, err := p.server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the server's read returned %v, want a reset", err)
 	}

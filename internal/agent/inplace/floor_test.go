@@ -214,7 +214,9 @@ func TestAConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 				s = flood(old.server, old.client)
 			}
 			b.await(500*coflow.KB, s)
-			b.awaitRate(0.9*floorOfFlow, 1, s)
+			if part := rateOf(s); part < 0.9*floorOfFlow {
+				t.Errorf("it got %.3f of the port", part)
+			}
 			b.expectLoadsUnder(floorOfFlow * withSignals)
 			b.finish(s)
 		})

@@ -25,6 +25,7 @@ var timedTests = []func(*testing.T){
 	TestACrowdGetsTheFloorWhileItsAgentIsDown,
 	TestADeadAgentsHostGetsTheFloorOfAnExpiredLease,
 	TestACrowdOfProbesStarvesNoOtherTenant,
+	TestALateRefusalResetsTheServerToo,
 	TestALongRetransmissionTimeoutStallsNothing,
 	TestALostWindowUpdateIsRepeated,
 	TestAShortMessageWaitsForNoTurn,

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -147,18 +148,13 @@ func (s *Site) Do(arguments ...string) string {
 	return out
 }
 
-// Stdout is Do, but leaves out the remarks on standard error.
-func (s *Site) Stdout(arguments ...string) string {
+// Usage runs that command. It leaves out the remark that the figures are lower bounds, which any crash brings, and keeps all others.
+func (s *Site) Usage(arguments ...string) string {
 	s.t.Helper()
-	var remarks strings.Builder
-	cmd := s.Command(arguments...)
-	cmd.Stderr = &remarks
-	out, err := cmd.Output()
-	if err != nil {
-		s.t.Fatal(fmt.Sprintf("shufflefair %.1000s: %v\n%s", strings.Join(arguments, " "), err, &remarks))
-	}
-	return strings.TrimSpace(string(out))
+	return lowerBounds.ReplaceAllString(s.Do(append([]string{"usage"}, arguments...)...), "")
 }
+
+var lowerBounds = regexp.MustCompile(`(?m)^These figures are lower bounds: .*\n`)
 
 // Node returns a node's daemon, whether or not it runs.
 func (s *Site) Node(name string) *Daemon {
