@@ -176,6 +176,7 @@ func (p *peerLinks) establish(l *link, m *handshake.Conn, conn *sock.Conn) {
 	l.conn = conn
 	l.outlet = outbox.Outlet{Conn: conn}
 	l.upAt = p.now
+	p.noteSilence(l.peer, nil)
 	p.counts.LinksOpened++
 	if m.Resumed {
 		p.counts.LinksResumed++
@@ -251,6 +252,7 @@ func (p *peerLinks) drop(l *link, why error) {
 	if l.conn != nil {
 		p.counts.LinksClosed++
 	}
+	p.noteSilence(l.peer, why)
 	p.core.LinkDown(p.now, l.peer, l.side)
 	p.logFailure(l, why)
 }

@@ -12,10 +12,15 @@ type linkTable struct {
 	striped int                 // how many have dialled stripes
 	flowsTo map[coflow.Host]int // for each peer that has any, whether or not it has a link
 	hedges  hedgeBackoff
+	silent  map[coflow.Host]bool // See redials.go.
+	redials chan struct{}        // It holds one for each dial of a silent peer.
 }
 
 func newLinkTable() linkTable {
-	return linkTable{bySide: [2]map[coflow.Host]*link{{}, {}}, flowsTo: map[coflow.Host]int{}}
+	return linkTable{
+		bySide: [2]map[coflow.Host]*link{{}, {}}, flowsTo: map[coflow.Host]int{},
+		silent: map[coflow.Host]bool{}, redials: make(chan struct{}, mostRedials),
+	}
 }
 
 // get returns nil if there is no such link.

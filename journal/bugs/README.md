@@ -280,6 +280,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [The rest of a grant voided a unit probe (SH1)](in-place/the-rest-of-a-grant-voided-a-unit-probe.md)
 - 2027-01-10 [A lane's last bytes hid its sender's plea for a probe](in-place/a-lanes-last-bytes-hid-its-senders-plea.md)
 - 2027-01-10 [A repeated segment passed a full window](in-place/a-repeated-segment-passed-a-full-window.md)
+- 2027-01-10 [T360: Signals and dials kept the network full](in-place/signals-kept-the-network-full.md)
 
 ## Clients and commands
 

@@ -27,3 +27,33 @@ The burst is from 12 to 15 s of `peak --seed 11`. All packets between machines p
 Four full ports of 100 Mbps put out 5,600 packets of 9,000 bytes, and about as many acknowledgements. The rehearsal on 48 hosts picks a rate at which the machines have room, and plain TCP finishes.
 
 The workload is not the same at each size. Its widest coflow has 36, 189 and 750 flows, and a small one has 11, 16 and 21 on average.
+
+## What we mended in the load first
+
+| fault | now |
+| --- | --- |
+| One host drove all of a tenant's coflows: 419 a second in the burst of 1,000 hosts. | A tenant has a driver for every 48 hosts, and the busiest has 25 a second. `--drivers 1` plays the old load. |
+| Each unanswered ticket or word was repeated twice a second, so a driver got more the further it fell behind. | A host gets one repeat for each acknowledgement that it sends, or else eight a second. We first tried a backoff to 8 s, and dropped it by arithmetic: it would add seconds to every coflow after a partition. |
+| A generator left after 30 s of host 0's silence. | It was mended earlier: five minutes. |
+| Jobs used the administrator's token, for which a home fetches no quota ahead. | They use their tenants' tokens, as connectors do. |
+| The audit gave each tangled history 10 s, and a collapse can leave thousands. | After eight, the rest get 0.1 s. The promise is void by then. |
+| The links had 10 ms of queue at both ends, and a time-out of 200 ms. | Both systems get the tuning of the runs on one machine: 50 ms at the host, and 5 ms. |
+
+## Choosing the rate, on 48 hosts
+
+All figures are real. The machines are shared virtual ones (AMD EPYC, Linux 7.3), 2 ms apart. Processors differ by up to a factor of 2, and so does the time that the hypervisor steals. Agents had `--real-time`.
+
+| link; bytes in a packet | connections | small p50 / p99 | mean CCT, ms | a typical machine in the burst: packets a second each way; busy cores; of those the tunnel's |
+| --- | --- | --- | --- | --- |
+| 100 Mbps; 9,000 | in place | 3.5 / 50.3 | 1,597 | 14,800; 2.1; 1.0 |
+| 50 Mbps; 4,500 | in place | 2.9 / 18.3 | 1,320 | 14,400; 2.2; 1.1 |
+| 25 Mbps; 3,000 | in place | 3.0 / 18.2 | 1,337 | 13,100; 2.1; 1.1 |
+| **50 Mbps; 9,000** | in place | 2.7 / 15.1 | 1,279 | 10,800; 1.9; 1.0 |
+| | plain TCP | 10.9 / 215 | 2,138 | 5,100; 1.0; 0.7 |
+
+We took the last, which has the fewest packets. **Our guess that a lower rate would unload the machines was wrong.** A quarter of the bytes saved an eighth of the packets.
+Half of all packets are the scheduler's own: signals, messages between agents, and the acknowledgements of those. They follow the flows, and not the bytes.
+
+## Four hosts on each of 63 machines
+
+The cluster [collapsed](../bugs/in-place/signals-kept-the-network-full.md).

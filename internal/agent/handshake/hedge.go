@@ -16,8 +16,8 @@ import (
 // A DialFunc makes one attempt at a connection.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Dial opens a TCP connection, with hedged dials.
-func Dial(ctx context.Context, running *sync.WaitGroup, dial DialFunc, address string) (net.Conn, error) {
+// Dial opens a TCP connection. Unless its dials are hedged, only the kernel repeats the SYN.
+func Dial(ctx context.Context, running *sync.WaitGroup, dial DialFunc, address string, hedged bool) (net.Conn, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var waited time.Duration // not counting the waits for a processor
@@ -29,7 +29,7 @@ func Dial(ctx context.Context, running *sync.WaitGroup, dial DialFunc, address s
 		if wait == 0 {
 			giveUp(context.DeadlineExceeded)
 		}
-		return wait, wait > 0
+		return wait, wait > 0 && hedged
 	})
 	if err != nil {
 		return nil, fmt.Errorf("dialling %s: %w", address, cmp.Or(context.Cause(ctx), err))

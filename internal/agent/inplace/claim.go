@@ -22,7 +22,9 @@ const (
 	loadTimeout = 10 * time.Second
 	// handshakeTimeout is how long a claim waits for the server's socket to exist. It allows for one lost SYN-ACK.
 	handshakeTimeout = 2 * time.Second
-	inquiryPeriod    = time.Second
+	// handshakeTries extends that on a slow path, where it can be over before the first answer has come. A quick one takes more.
+	handshakeTries = 12
+	inquiryPeriod  = time.Second
 )
 
 var errOvercrowded = errors.New("its port cannot keep more coflows moving; use a tunnel")

@@ -42,6 +42,8 @@ type sender struct {
 
 	flow     *outflow // The flow is nil after a failure, until reopenAt.
 	reopenAt coflow.Time
+
+	earlyRefusals int // The server's host has lacked the socket so often, and has been sent another ACK each time.
 }
 
 // An outflow is the agent.Valve of one of a sender's flows. It may be called after the sender has given it up.
@@ -247,8 +249,9 @@ func (f *outflow) SendEnded(err error) {
 func (s *sender) failed(err error) {
 	cl := s.claim
 	refused := refusalIn(err)
-	isEarly := errors.Is(refused, ErrBroken) && cl.mayPrecedeHandshake()
+	isEarly := errors.Is(refused, ErrBroken) && s.mayPrecedeHandshake()
 	if now := cl.conn.service.locked.Now(); isEarly {
+		s.earlyRefusals++
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
@@ -281,13 +284,15 @@ func (cl *claim) withdraw() { cl.withdrawn, cl.conn.mustReset = true, true }
 
 // mayPrecedeHandshake reports whether the server's host may lack the socket only because the handshake's last ACK has yet
 // to arrive there.
-func (cl *claim) mayPrecedeHandshake() bool {
+func (s *sender) mayPrecedeHandshake() bool {
+	cl := s.claim
 	patience := handshakeTimeout
 	if cl.Reserved {
 		patience = socketTimeout
 	}
 	awaitsAnswer := !cl.closed && !cl.isAnswered() || cl.isOnlyPromised() && !cl.conn.State().Has(clamp.Gone)
-	return cl.Ours && awaitsAnswer && cl.conn.service.locked.Now() < cl.beganAt+patience
+	hasTries := !cl.Reserved && s.earlyRefusals < handshakeTries
+	return cl.Ours && awaitsAnswer && (hasTries || cl.conn.service.locked.Now() < cl.beganAt+patience)
 }
 
 func (s *sender) abort(why error) {

@@ -98,7 +98,7 @@ func (s *Service) claimOwn(ctx context.Context, c Claim, by Claimant) error {
 	if peer.Name == s.node.Self.Name {
 		return &Error{SameHost, "both ends are on " + peer.Name + ", so there is nothing to schedule"}
 	}
-	if s.isDown(ctx, peer) { // A claim that fails would take the earlier one along, and with it the kernel's floor.
+	if s.isDown(peer) { // A claim that fails would take the earlier one along, and with it the kernel's floor.
 		return &Error{PeerDown, "the agent of " + peer.Name + " cannot be reached"}
 	}
 	return withClaimCode(s.inPlace.Claim(ctx, inplace.Request{Ticket: c.Ticket, Tuple: c.tuple(), Outer: outer, Peer: peer.Host, Host: c.Host, User: by.User}))

@@ -3,10 +3,8 @@ package tunnel
 import (
 	"context"
 	"fmt"
-	"net"
 	"time"
 
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -24,9 +22,9 @@ const (
 // delivering its last bytes after a park, or has bytes that are still unread. Each failed dial looks at it again.
 // One that is delivering them after a move has a program that waits, and so is spared only for movedGrace.
 func (s observer) Unreachable(host string, why error) {
+	s.suspects.add(host)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dialFailedAt[host] = time.Now()
 	message := fmt.Sprintf("the agent of %s cannot be reached: %v", host, why)
 	inUse := map[*pooledEntrance]*binding{}
 	for m := range s.pooledEntrances[host] {
@@ -74,26 +72,4 @@ func (s *Service) breakIfWaiting(host string, inUse map[*pooledEntrance]*binding
 			m.fail(last, why)
 		}
 	}
-}
-
-// A failed dial makes a host suspect for suspectFor. Flows that wait for its agent dial more often than that.
-const suspectFor, secondDial = 2 * time.Second, 250 * time.Millisecond
-
-// isDown dials a suspect host's agent once more, since it may have come back a moment ago.
-func (s *Service) isDown(ctx context.Context, h wire.HostEntry) bool {
-	s.mu.Lock()
-	suspect := time.Since(s.dialFailedAt[h.Name]) < suspectFor
-	s.mu.Unlock()
-	if !suspect {
-		return false
-	}
-	conn, err := (&net.Dialer{Timeout: secondDial}).DialContext(ctx, "tcp", h.Address)
-	if err != nil {
-		return true
-	}
-	conn.Close()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.dialFailedAt, h.Name)
-	return false
 }

@@ -62,6 +62,7 @@ type Service struct {
 	addresses        freshAddresses
 	answers          *budget.Pool // by tenant, the goroutines that owe a pool's owner an event, and that no quota counts
 	moves            *budget.Pool // by tenant, the bindings that a pooled connection has open beyond usualBindings
+	suspects         suspects
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -75,7 +76,6 @@ type Service struct {
 	pooledEntrances map[string]map[*pooledEntrance]bool // pooled connections that entered here, by the host that they lead to
 	answered        map[coflow.FlowID]*pooledEntrance   // the same, by their last forward flow that was answered
 	pooledExits     map[coflow.FlowID]*pooledExit       // pooled connections that leave here, by their last forward flow
-	dialFailedAt    map[string]time.Time                // when a dial of each host's agent last failed
 	incarnations    map[string]uint64                   // of the agent to which each host's last link led
 	directPaths     map[pathKey]*directPath
 	quotas          map[account]*quota
@@ -97,7 +97,6 @@ func Start(a *agent.Agent, inPlace *inplace.Service, n *config.Node[config.Host]
 		pooledEntrances: map[string]map[*pooledEntrance]bool{},
 		answered:        map[coflow.FlowID]*pooledEntrance{},
 		pooledExits:     map[coflow.FlowID]*pooledExit{},
-		dialFailedAt:    map[string]time.Time{},
 		incarnations:    map[string]uint64{},
 		directPaths:     map[pathKey]*directPath{},
 		quotas:          map[account]*quota{},

@@ -104,10 +104,8 @@ static __always_inline int ingress(struct __sk_buff *skb, __u32 link_header)
 	bool intact = is_intact(skb, &s);
 	if (is_signal(skb, &s)) {
 		int heard = intact ? hear(skb, s.tcp_offset + sizeof s.tcp, number) : FORGED;
-		if (heard & PONG) {
-			slot->lanes.pinged_at = 0;
-			slot->lanes.in_band = true;
-		}
+		if (heard & PONG)
+			note_pong(&slot->lanes, bpf_ktime_get_ns());
 		bool owes_room = heard != FORGED && slot->held & HELD_ROOM && !limits_receiving(agent, slot, bpf_ktime_get_ns());
 		if ((heard & ACK_NOW || owes_room) && plausible)
 			send_copy(skb, link_header, number, OLD_BYTES, 0);

@@ -167,6 +167,8 @@ func (c *Conn) Pair(key uint32) bool {
 	isNew := atomic.SwapUint32(&c.slot.Lanes.TheirKey, key) != key
 	if isNew {
 		atomic.StoreUint32(&c.slot.Lanes.KnowsEpoch, 0)
+		atomic.StoreUint64(&c.slot.Lanes.LastPingAt, 0) // The pings so far had another key, and could get no answer.
+		atomic.StoreUint64(&c.slot.Lanes.PingDoublings, 0)
 	}
 	return isNew
 }

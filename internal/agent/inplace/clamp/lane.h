@@ -8,10 +8,10 @@
 #include "floor.h"
 #include "holdable.h"
 #include "minimum.h"
+#include "pings.h"
 #include "signal.h"
 #include "winding.h"
 
-#define PING_PERIOD (100 * MILLISECOND)
 #define CHEAP_COPY 16384 // A larger packet is copied for a signal only if a lane would otherwise stand still.
 #define SOON (3 * MILLISECOND / 2) // A large coflow wakes no agent whose next step is due within this time.
 #define FAR_BEHIND (1 << 28)
@@ -156,11 +156,13 @@ __noinline int tell(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 	__u64 now = bpf_ktime_get_ns();
 	bool sender_stands = after(l->ready, l->credit) && since(l->credit, slot->sent) < l->segment && slot->mode != WATCHED;
 	bool receiver_stands = after(l->their_ready, slot->peer_seq) && since(l->told_credit, slot->peer_seq) < l->their_segment;
-	bool is_quiet = now >= l->told_at + PING_PERIOD;
+	bool is_quiet = now >= l->told_at + ping_gap(l);
 	if (slot->obstacle || (l->pinged_at && now > l->pinged_at + PING_PERIOD))
 		l->in_band = false;
 	if (is_quiet && sender_stands && now > floor_begins(agent, slot)) // No agent makes up for a signal that was lost.
 		flags |= PING;
+	if (!may_ping(l, now))
+		flags &= ~PING;
 	if (!flags && !has_news(slot))
 		return false;
 	if (!l->in_band && !flags && !is_quiet)
@@ -169,10 +171,10 @@ __noinline int tell(struct __sk_buff *skb, __u32 link_header, __u32 number, __u3
 		return false;
 	if (!can_copy || !slot->addressed)
 		return true;
-	if (!l->in_band)
+	if (!l->in_band && (flags & PONG || may_ping(l, now))) // The last ping may have come before the peer could answer.
 		flags |= PING;
-	if (flags & PING && !l->pinged_at)
-		l->pinged_at = now;
+	if (flags & PING)
+		note_ping(l, now);
 	l->told_at = now;
 	l->told_epochs = both_epochs(l);
 	l->told_ready = l->ready;

@@ -173,41 +173,43 @@ const (
 )
 
 type bpfLanes struct {
-	_            structs.HostLayout
-	Limit        [3]uint32
-	Spent        [3]uint32
-	Ready        uint32
-	TheirReady   uint32
-	Segment      uint32
-	TheirSegment uint32
-	Credit       uint64
-	TheirWant    uint64
-	Terms        [2]bpfTerms
-	Returned     uint32
-	Key          uint32
-	TheirKey     uint32
-	KnowsEpoch   uint32
-	InBand       uint32
-	ToldReady    uint32
-	ToldWant     uint32
-	ToldCredit   uint32
-	ToldEpochs   uint32
-	_            [4]byte
-	ToldAt       uint64
-	PingedAt     uint64
-	Gossip       uint64
-	TheirGossip  uint64
-	Owner        uint64
-	TheirOwner   uint64
-	TheirLabel   uint64
-	Label        uint32
-	Uncapped     uint32
-	ServedAt     [3]uint32
-	Unused       uint32
-	FloorFrom    uint64
-	FloorPaidAt  [3]uint64
-	ExpiredAt    uint64
-	Floors       [2]struct {
+	_             structs.HostLayout
+	Limit         [3]uint32
+	Spent         [3]uint32
+	Ready         uint32
+	TheirReady    uint32
+	Segment       uint32
+	TheirSegment  uint32
+	Credit        uint64
+	TheirWant     uint64
+	Terms         [2]bpfTerms
+	Returned      uint32
+	Key           uint32
+	TheirKey      uint32
+	KnowsEpoch    uint32
+	InBand        uint32
+	ToldReady     uint32
+	ToldWant      uint32
+	ToldCredit    uint32
+	ToldEpochs    uint32
+	_             [4]byte
+	ToldAt        uint64
+	PingedAt      uint64
+	LastPingAt    uint64
+	PingDoublings uint64
+	Gossip        uint64
+	TheirGossip   uint64
+	Owner         uint64
+	TheirOwner    uint64
+	TheirLabel    uint64
+	Label         uint32
+	Uncapped      uint32
+	ServedAt      [3]uint32
+	Unused        uint32
+	FloorFrom     uint64
+	FloorPaidAt   [3]uint64
+	ExpiredAt     uint64
+	Floors        [2]struct {
 		_          structs.HostLayout
 		PaidTo     int64
 		LastPaidAt uint64
@@ -384,7 +386,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [8]byte
+	_             [56]byte
 }
 
 type bpfSocketInfo struct {

@@ -99,6 +99,7 @@ struct lanes {
 	__u32 told_ready, told_want, told_credit, told_epochs;
 	__u64 told_at;
 	__u64 pinged_at; // The peer has owed an answer since then, unless this is 0.
+	__u64 last_ping_at, ping_doublings; // See pings.h.
 	__u64 gossip, their_gossip;
 	// The high half of these names a claim by an even number. If OWNER_ENDS is set, the low half is that claim's end.
 	// Of the peer's claim, it is how far its bytes are known to reach.

@@ -1,0 +1,54 @@
+# Signals and dials kept the network full (T360, in part)
+
+2027-01-10
+
+**Found by.** [`peak` on 252 real hosts](../../measurements/a-thousand-hosts-again.md#four-hosts-on-each-of-63-machines), four on each of 63 machines.
+
+**How it showed.** The burst offered a machine 22,000 packets a second, and its tunnel carried about 14,000. That should have cost seconds. But the cluster stayed down for minutes after the last arrival, and half of all coflows never finished.
+Eight machines were still flooded four minutes later, with no coflow registered. Plain TCP on the same machines offered 6,300, and recovered.
+
+**Cause.** A full queue looks like an absent agent, to all of a host's connections at once. Every remedy for an absent agent sends packets, and none of them backed off.
+
+| once the delay passes | what began | packets |
+| --- | --- | --- |
+| 0.1 s | A promised claim is overdue, and goes to the floor. A connection whose peer owes an answer pings that host's kernel. | A ping at each visit, 5 to 100 a second, answered or not. Each brings up to two more. |
+| 1.5 s | The link times out, and all its connections go to the floor. | The same, for hundreds of connections on each host. |
+| | The link is dialled again. | Five sockets in each 1.2 s for each peer. None can succeed while the delay lasts. |
+| | The peer is suspect, and each claim dials it once more. | A socket for each try of each claim. |
+
+**Our first guess was half wrong.** The kernel's counters showed 22 million dials, of which 1% connected, so we mended those. The cluster collapsed just the same.
+The counters do not count signals, since no TCP sends them. A sample of the packets on the wire then showed that 74 to 89% were signals.
+
+**Fix.**
+
+1. A peer whose link or dial has timed out gets one dial at a time, and an agent dials at most 48 such peers at once (`redials.go`). Claims share their second dial, and one that gets no answer stands for 5 s (`suspects.go`).
+2. A connection has one ping out at a time. Each late or missing answer doubles the gap, up to 0.8 s, and each prompt one halves it (`pings.h`).
+
+These are single runs, each cut short by its time limit. The last two had the same machines, and the third also had a newer trunk. The load's own retries of a claim came to back off with the first fix.
+
+| 252 hosts | run for, s | dials, millions | signals, of all packets at 30 to 60 s | an agent's cores at 45 s | a typical machine was calm after | unfinished, of 5,018 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 230 | 22.2 | not sampled | 0.65 | 165 s | 2,541 |
+| with 1 | 160 | 3.2 | 82% | 0.55 | over 130 s | 2,388 |
+| with 1 and 2 | 130 | 1.8 | 6% pings, and fewer of each other kind | 0.28 | 90 s | 676 |
+
+We did not run the second fix alone.
+
+**A sound connection was reset, too.** A promised claim has 2 s for the server's host to get a lost last ACK of the handshake. Each refusal makes the client send another ACK. On a slow path the 2 s were over before the first refusal came, and a refused promise resets its connection.
+Now a claim also gets twelve refusals, however long they take. We staged this one, and it fits the runs: the flows that failed first had no byte yet, and came from the slowest machine. No log gave the reason, so there may be others.
+
+**What we did not choose.**
+
+- *Links that outlast a long delay,* with `TCP_RTO_MAX_MS` in place of a time-out of 1.5 s. That would end the dials altogether. It needs Linux 6.15, and the floor, claims and hang-ups all take a link's end for their sign.
+- *A longer gap between dials or pings.* `progress` allows a second after a cut has healed, and a dead agent's kernel pays only when a packet passes.
+- *Backing off in the agent.* The kernel also pings at each of TCP's probes and its clock's ticks, and only it knows when an answer came.
+
+The first form of `pings.h` also held back the ping that rides on an answer. A server then never learned that its signals pass, which an existing test caught.
+
+**Cost.** After a cut of over 1.5 s, a link may come back up to 1 s after it has healed, where it took 0.4 s. While flows wait for over 48 dead hosts, one that returns waits for its turn, unless it dials first.
+A connection whose pings were lost may wait 0.8 s for the next.
+
+**What remains (T360).** A machine that cannot carry its packets still falls behind for as long as that lasts, breaks `progress`, and its hosts' TCP sent up to 1.38 of a port in 100 ms. We did not trace that.
+On such a machine, dials and knocks are now about half of what it sends. In one run, flows on two such machines ended a minute or two after those were healthy again. We guess that they ran unscheduled, with TCP's own back-off.
+
+**Tests.** `TestUnansweredPingsGrowRare` and `TestAPromisedClaimOutlastsALostAckAndALateAnswer` in `internal/agent/inplace`, `TestSilentPeersAreDialledOneDialAndFewPeersAtATime` in `internal/agent`, and `TestClaimsShareTheirDialsOfASuspectHost` in `internal/agent/tunnel`.
