@@ -40,7 +40,9 @@ type bpfConnection struct {
 		Moved       uint32
 		Edge        uint32
 		Paid        uint32
+		Billed      uint32
 		WaitsFor    uint32
+		_           [4]byte
 		AckAndRoom  uint64
 		PeriodBegan uint64
 		TrickledAt  uint64
@@ -51,7 +53,7 @@ type bpfConnection struct {
 		HasEnded    uint8
 		_           [2]byte
 	}
-	Billed        uint64
+	Counted       uint64
 	Account       uint32
 	Generation    uint32
 	FirstWindow   uint32

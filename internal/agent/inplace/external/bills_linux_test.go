@@ -1,0 +1,77 @@
+package external_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/lab/netns"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// Bytes used to be billed only when their socket next sent something, which after a close or a reset is never.
+func TestABillIsExactHoweverItsConnectionBeginsAndEnds(t *testing.T) {
+	const size, connections = 1000, 10
+	b := newTestbed(t, setup{edit: func(c *config.Cluster) {
+		c.InPlace.External[0].Ports = config.PortRange{First: 1, Last: 65535}
+	}})
+	write := func(c net.Conn) error { return second(c.Write(pattern[:size])) }
+	read := func(c net.Conn) error { return second(io.ReadFull(c, make([]byte, size))) }
+	reset := func(c net.Conn) error { return errors.Join(c.(*net.TCPConn).SetLinger(0), c.Close()) }
+	endings := map[string]func(near, far net.Conn) error{
+		"an upload that closes":   func(near, far net.Conn) error { return errors.Join(write(near), near.Close(), read(far), far.Close()) },
+		"an upload that is reset": func(near, far net.Conn) error { return errors.Join(write(near), read(far), reset(far)) },
+		"a download that closes":  func(near, far net.Conn) error { return errors.Join(write(far), far.Close(), read(near), near.Close()) },
+		"a download that resets":  func(near, far net.Conn) error { return errors.Join(write(far), read(near), reset(near)) },
+	}
+	endings["a download in one segment with its FIN"] = func(near, far net.Conn) error {
+		b.check(must(far.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+			b.check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CORK, 1))
+		}))
+		return endings["a download that closes"](near, far)
+	}
+	var moved, billed int64
+	for _, ends := range [][2]int{{0, storeHost}, {storeHost, 0}} {
+		var listener net.Listener
+		b.check(b.on(ends[1])(func() (err error) {
+			listener, err = netns.ListenTCP("[::]:9000")
+			return err
+		}))
+		defer listener.Close()
+		for _, exchange := range endings {
+			for range connections {
+				var near net.Conn
+				b.check(b.on(ends[0])(func() (err error) {
+					near, err = (&net.Dialer{KeepAlive: -1}).Dial("tcp", netip.AddrPortFrom(b.network.Addr(ends[1]), 9000).String())
+					return err
+				}))
+				far := must(listener.Accept())
+				defer near.Close()
+				defer far.Close()
+				if ends[0] == storeHost {
+					near, far = far, near
+				}
+				b.check(exchange(near, far))
+				moved += size
+			}
+		}
+	}
+	defer func() { t.Logf("%d bytes have moved, and %d are billed", moved, billed) }()
+	b.await("all bytes were billed", func() bool {
+		answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
+		billed = 0
+		for _, row := range answer.GetRows() {
+			billed += row.Bytes
+		}
+		return billed >= moved
+	})
+	if billed != moved {
+		t.Error("the bill is too high")
+	}
+}
+
+func second(_ int, err error) error { return err }
