@@ -166,6 +166,9 @@ func (s insightService) GetUsage(ctx context.Context, request *apiv1.GetUsageReq
 			days[i] = registry.Day(max(day.Unix(), 0) / secondsPerDay)
 		}
 	}
+	if days[1] < days[0] {
+		return nil, invalid("usage: the last day, %s, is before the first, %s", request.LastDay, request.FirstDay)
+	}
 	inDoubt, err := call.term.withheldCoflows(call.by)
 	if err != nil {
 		return nil, err

@@ -33,4 +33,7 @@ func TestExternalServersAreAppliedExportedAndPruned(t *testing.T) {
 	if _, err := apply(t, r, "\nexternal = ['s3.example.com:443']", false); err == nil || !strings.Contains(err.Error(), "line 2") {
 		t.Errorf("a name gives %v", err)
 	}
+	if _, err := apply(t, r, "external = '10.8.0.1:80'", false); err == nil || !strings.Contains(err.Error(), "must be a list") {
+		t.Errorf("an entry without its list gives %v", err)
+	}
 }

@@ -41,6 +41,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "register d --hosts nowhere", exitUsage, `none named "nowhere"`},
 		{tenant, "usage --csv", exitOK, "day,tenant,application,bytes"},
 		{tenant, "usage --from yesterday", exitUsage, "no date like"},
+		{tenant, "usage --from 2027-02-01 --to 2027-01-31", exitUsage, "is before the first"},
 		{tenant, "seal b", exitUsage, "flows ids tunnels"},
 		{tenant, "seal b --ids 9-3", exitUsage, "names no flows"},
 		{tenant, "seal b --ids=", exitUsage, "names no flows"},

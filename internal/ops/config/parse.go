@@ -105,7 +105,7 @@ func describeType(goType string) string {
 		return "a whole number from 0 to 65535, with no quotes"
 	case "int", "coflow.Host":
 		return "a whole number from 0 to 2147483647, with no quotes"
-	case "[]string", "[]trust.TokenHash", "config.Ports", "config.PortRange":
+	case "[]string", "[]trust.TokenHash", "config.Ports", "config.PortRange", "config.Destinations":
 		return "a list of quoted values, in square brackets"
 	case "[]int":
 		return "a list of whole numbers, in square brackets"
