@@ -17,6 +17,7 @@ import (
 var distantStore = netip.MustParseAddr("192.0.2.2")
 
 // moveStoreAway makes the store's host a router with a link of any speed, so that the only queues are at the other hosts' ports.
+// The far end needs its loopback: Go tries that once in a process, and without it makes every later listener one of IPv4 only.
 func (b *testbed) moveStoreAway(roundTrip time.Duration, congestion string) place {
 	far := must(netns.NewNamespace())
 	b.Cleanup(func() { far.Close() })
@@ -26,7 +27,7 @@ func (b *testbed) moveStoreAway(roundTrip time.Duration, congestion string) plac
 	}
 	b.run(storeHost, "sh", "-ec", fmt.Sprintf(`echo 1 >/proc/sys/net/ipv4/ip_forward; tc qdisc replace dev eth0 root pfifo limit 10000
 		ip address add 192.0.2.1/24 dev tun0; ip link set tun0 up txqueuelen 20000
-		nsenter --net=%s sh -ec 'ip address add %v/24 dev tun0; ip link set tun0 up txqueuelen 20000; ip route add default dev tun0 %s'`, far.Path(), distantStore, congestion))
+		nsenter --net=%s sh -ec 'ip link set lo up; ip address add %v/24 dev tun0; ip link set tun0 up txqueuelen 20000; ip route add default dev tun0 %s'`, far.Path(), distantStore, congestion))
 	b.run(0, "sh", "-ec", fmt.Sprintf("ip route add %v via %v %s", distantStore, b.network.Addr(storeHost), congestion))
 	go delay(near, distant, roundTrip/2)
 	go delay(distant, near, roundTrip/2)
