@@ -84,7 +84,7 @@ func (a *account) rollBack(committed uint64) {
 func (c *Conn) Delivered() coflow.Bytes {
 	st := c.State()
 	delivered := coflow.Bytes(st.AckedTotal+st.ReceivedTotal) - 1 // TCP counts the SYN, and each FIN.
-	if st.Has(FinSeen) {
+	if st.Has(finTaken) {
 		delivered--
 	}
 	if st.isFinAcked() {

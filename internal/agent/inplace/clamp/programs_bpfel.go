@@ -148,6 +148,7 @@ const (
 	bpfEventWRITER_DIED  bpfEvent = 256
 	bpfEventURGENT       bpfEvent = 512
 	bpfEventRESET_CAME   bpfEvent = 1024
+	bpfEventFIN_TAKEN    bpfEvent = 2048
 )
 
 type bpfHeld uint32

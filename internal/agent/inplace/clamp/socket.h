@@ -76,7 +76,7 @@ static __always_inline void record_progress(struct slot *slot, struct tcp_sock *
 	if (after(ack, slot->ack_and_edge))
 		record_ack(slot, ack, ack + tp->snd_wnd);
 	advance(&slot->peer_seq, tp->rcv_nxt);
-	__u32 events = (has_fin ? FIN_SEEN : 0) | (((struct inet_connection_sock *)tp)->icsk_ulp_ops ? READS_HIDDEN : 0);
+	__u32 events = (has_fin ? FIN_SEEN | FIN_TAKEN : 0) | (((struct inet_connection_sock *)tp)->icsk_ulp_ops ? READS_HIDDEN : 0);
 	if (events & ~slot->events)
 		__sync_fetch_and_or(&slot->events, events);
 }

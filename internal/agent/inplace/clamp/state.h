@@ -20,7 +20,7 @@ enum stage { ASK, CREDIT, SEND, STAGES }; // Package lane describes them.
 enum mode { WATCHED, SENDING, BOTH_WAYS };
 enum event {
 	FIN_SENT = 1, FIN_SEEN = 2, GONE = 4, ABANDONED = 8, INTERCEPTED = 16, READS_HIDDEN = 32, RESERVED = 64, WRITES_SHUT = 128,
-	WRITER_DIED = 256, URGENT = 512, RESET_CAME = 1024,
+	WRITER_DIED = 256, URGENT = 512, RESET_CAME = 1024, FIN_TAKEN = 2048,
 };
 // A window is reopened if the socket has advertised zero and then more, and has received nothing since.
 enum receive_window { WINDOW_OPEN, WINDOW_SHUT, WINDOW_REOPENED };
