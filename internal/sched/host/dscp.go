@@ -41,9 +41,15 @@ func (p *lanePort) markLane(now coflow.Time, f *flow) {
 	if f.side == coflow.Egress && !p.config.DSCP.IsZero() {
 		terms := f.lane.terms
 		terms.DSCP = p.config.dscp(p.gate.Tier(&f.gated, f.offset))
-		if now-max(f.movedAt, f.backloggedAt) >= probeAllAfter { // The kernel would use a probe's credit before the agent knew what that is.
+		if f.mayBeProbed(now) { // The kernel would use a probe's credit before the agent knew what that is.
 			terms.DSCP = 0
 		}
 		f.lane.setTerms(terms)
 	}
+}
+
+// mayBeProbed reports whether a lane's next credit may be a probe's. A new backlog can get one at its receiver's very next review.
+// See journal/bugs/in-place/first-probes-were-marked.md.
+func (f *flow) mayBeProbed(now coflow.Time) bool {
+	return f.movedAt < f.backloggedAt || now-f.movedAt >= probeAllAfter
 }
