@@ -88,9 +88,8 @@ func TestASlowPortInPlaceKeepsToTheFloorWhenItsLinksBreak(t *testing.T) {
 
 // These are the first seconds of torture's seed 940010. The stall depends on just when the port is cut, so many moments are played.
 func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
-	if isExpectedToBreak(t, "T91", "progress") {
-		return
-	}
+	t.Parallel()
+	testenv.Long(t)
 	const until = 4 * time.Second
 	for later := 200 * ms; later > -200*ms; later -= 4 * ms {
 		t.Run(later.String(), func(t *testing.T) {
@@ -107,6 +106,17 @@ func TestACrowdInPlaceMovesWheneverItsPortIsCut(t *testing.T) {
 			play(t, c)
 		})
 	}
+}
+
+// The cut leaves 250 coflows for each Mbps, beside the widest slice. They stall for 1.6 s, whatever the dice.
+func TestACrowdInPlaceMovesOnAPortThatIsCutFarBelowItsNeed(t *testing.T) {
+	if isExpectedToBreak(t, "T91", "progress") {
+		return
+	}
+	c := crowdBesideASlice(4*coflow.Mbps, 1)
+	c.Settings.Slice, c.Threads = 0.4, 1
+	c.Faults = []fault.Fault{{Kind: fault.LowerCapacity, Start: 4 * time.Second, Length: 5 * time.Second}}
+	play(t, c)
 }
 
 // RY1. The count settles while both hosts of a connection are muted. The connection runs on, and the leader changes.
