@@ -118,4 +118,10 @@ func TestTheStoreSeesNothingUnusual(t *testing.T) {
 			t.Errorf("TCP counts %s %d times", name, n)
 		}
 	}
+	// An update that another core's segments have overtaken is stale, which is rare. A fault in making them would spoil most.
+	for name, n := range must(b.network.TCPCounts("PAWSEstab", "PAWSOldAck", "TCPChallengeACK", "TCPACKSkippedChallenge")) {
+		if int(n) > updates/10 {
+			t.Errorf("TCP counts %s %d times, in %d updates", name, n, updates)
+		}
+	}
 }
