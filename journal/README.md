@@ -274,3 +274,4 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A second reading of early answers, the floor and the connectors](measurements/a-second-reading-of-early-answers-and-the-floor.md)
 - 2027-01-10 [A reader of pledges, bills and changed tests](measurements/a-reader-of-pledges-bills-and-changed-tests.md)
 - 2027-01-10 [Caps, minimums and early answers, checked from outside](measurements/caps-minimums-and-early-answers-from-outside.md)
+- 2027-01-10 [A reader of requests, replays and changed tests](measurements/a-reader-of-requests-replays-and-changed-tests.md)
