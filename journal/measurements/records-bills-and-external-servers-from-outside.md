@@ -3,7 +3,7 @@
 2027-01-10
 
 A reader who wrote none of the code recorded what clients sent and got back while nodes failed under load. It found no wrong byte, no reset and no wrong record.
-Bills of `external` connections were wrong without saying so, with no fault at all, and are mended. Three smaller breaches are open: XF1, XF2 and XF3.
+Bills of `external` connections were wrong without saying so, with no fault at all, and are mended. XF1 to XF4 are open, and one run of the audit failed on too few cores (XF5).
 
 ## What ran
 
@@ -68,3 +68,13 @@ It now goes by the socket's own flag, and 3,005 connections lacked 1 byte. That 
 ## Other runs
 
 `test/kernels/run` **failed** on these cores: on Linux 6.1 an agent took 55 s to start, and `TestBothDirectionsAreScheduledAndCounted` ran out of time. We stopped 6.12 in its last test, after it had passed the others. With both mends, 6.1 then passed the verifier's test and the external one alone.
+
+**XF5.** One run of [the audit](../../test/audit/README.md) in place, seed 64102 on `d1f8dfcf`, **failed**. It had 56 faults and 3,306 coflows. The audit asks for seven free cores, and trusts stalls only if applications wait for a core for under 2% of the run. Here they waited for 60%. It was not run again, and has no test.
+
+| promise | verdict |
+| --- | --- |
+| `exactly_once`, `complete_after_ack`, `registration_durable`, `no_silent_drop`, `port_capacity`, `tenant_share`, `no_crash` | held |
+| `floor` | void: the check missed its planted defect |
+| `progress` | **broken** 56 times, by pauses of up to 1.29 s with no excuse |
+| `service_rollback` | **broken** 9 times. Four counts were over a second behind, at most 3.3 s. Five final counts still said that they were lower bounds at the run's end, although their coflows had met no fault. The one that we read was whole, 7.5 s after its end and 14 s after two hosts' reboot. That is not traced. |
+| `availability` | **broken** once: `member remove` was refused, since no other member counted as healthy |
