@@ -14,4 +14,6 @@ The load generator has a time-out of 30 s for its silent timekeeper, after which
 
 **Fix.** None. No breach of which anything is known was a false `complete`. Neither the collapse nor the unlisted breaches are traced.
 
+**Later.** The collapse [was repeated on 252 hosts and traced](../in-place/signals-kept-the-network-full.md), with no hot driver and no generator leaving.
+
 **Test.** None. The run took 250 machines, and no record says what to stage. For the stalls, [the simulator was tried](../scheduling/coflows-stall-on-crowded-cores.md) with agents that lack processor time. `complete_after_ack` held in each of those runs.
