@@ -38,6 +38,7 @@ An early answer has three dangers. The prototype had ignored all of them.
 | The other host refuses. | Let it run free, which would reward a tenant for having too many. | Reset it, before a byte has left. That host's next claim waits, so its program hears why. A crowded port takes the claim, and asks for no more early ones. |
 
 `/v1/claim` still waits for both hosts. Its callers may have a server that speaks first, and they fall back on a tunnel if it is refused.
+A late refusal [no longer resets](../bugs/in-place/overload-reset-sound-connections.md) unless the other host objects.
 
 ## Fewer messages
 

@@ -42,6 +42,6 @@ Real processes on a busy machine, at 500 ms, gave 9.4:84.6 for the first row and
 ## Open
 
 - With 500 ms, `TestPromisesHoldUnderAFloodAtASlowHost` broke `tenant_share` in the commit that brought the rule: the slow host's use of its port fell from 8% to 3% after 455 s. With 1 h it did not. That commit passes once a slow path's clock in the slice keeps moving (2bf3330d), and so does the present code. But each is one run of a chaotic case, and the collapse itself was not traced.
-- A fluid model said that the allowance slows an honest tenant of `habits` to 1.8 times what TCP gives it. In the simulator, on streams at full size, no tenant has more than 0.81 of its mean slowdown under per-flow fairness, in three seeds. In place at scale 250, that tenant has 1.3 times it (28.7 against 22.2, seed 2), and also with a lag of 1 h. The others have 0.3 to 0.5. Under `aalo`, which has no allowance, it has 33. Nothing here changes that, so it is a known issue (PW1), with no test.
+- A fluid model said that the allowance slows an honest tenant of `habits` to 1.8 times what TCP gives it. In the simulator, on streams at full size, no tenant has more than 0.81 of its mean slowdown under per-flow fairness, in three seeds. In place at scale 250, that tenant has 1.3 times it (28.7 against 22.2, seed 2), and also with a lag of 1 h. The others have 0.3 to 0.5. Under `aalo`, which has no allowance, it has 33. Nothing here changes that, so it is a known issue (PW1), with no test. On 8 hosts for 20 s, with that seed and scale, no tenant had over 0.86 of its mean under fair sharing, so a test would need a larger run.
 - The audit checks minimums, but not caps.
 - The policy file takes no listed ports and no YARN queues.

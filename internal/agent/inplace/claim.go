@@ -27,6 +27,8 @@ const (
 	inquiryPeriod  = time.Second
 )
 
+var errRevoked = errors.New("its ticket is revoked")
+
 var errOvercrowded = errors.New("its port cannot keep more coflows moving; use a tunnel")
 
 var errReadsHidden = errors.New("a layer above its TCP, such as Multipath or the kernel's TLS, hides what its program has read")
@@ -457,14 +459,14 @@ func (cl *claim) abort(why error) {
 		cl.noteRefusal(why)
 	}
 	if errors.Is(why, errLoss) && !c.State().Has(clamp.Gone) { // The other socket has ended, and its reset may never come.
-		c.mustReset = true
+		c.reset(why)
 	}
 	switch inForce := !cl.closed && cl.isAnswered(); {
 	case cl.Reserved:
 		c.mustReset = c.mustReset || (cl.Ours || errors.Is(why, errEncrypts)) && !c.State().Has(clamp.Gone)
 		cl.failure = cmp.Or(cl.failure, why, ErrCutShort)
 	case inForce && !cl.isUnclaimed() && (c.service.locked.IsRevoked(cl.ticket) || errors.Is(why, errEncrypts)): // It would otherwise run free.
-		c.mustReset = true
+		c.reset(cmp.Or(why, errRevoked))
 	case inForce && why != nil && !c.mustReset && c.interception == notIntercepted && !errors.Is(why, ErrBroken):
 		c.reportEscape(why)
 	}

@@ -222,6 +222,15 @@ func (c *connection) setMode() {
 // resume tells both ends of their windows, after the kernel has limited the connection by itself or not at all.
 func (c *connection) resume() { c.inject(narrowSendWindow | advertiseReceiveWindow) }
 
+// reset logs its reason, at most once a second. That is nil if the connection ends with its coflow, which has its own.
+func (c *connection) reset(why error) {
+	if s := c.service; !c.mustReset && why != nil && s.locked.Now() >= s.logResetAt {
+		s.logResetAt = s.locked.Now() + time.Second
+		s.log.Info("resetting a connection", "connection", c.Tuple, "reason", why)
+	}
+	c.mustReset = true
+}
+
 // awaitsRemovedHost reports whether a program's claim would hold its connection at the floor for ever.
 func (cl *claim) awaitsRemovedHost() bool {
 	return !cl.isUnclaimed() && cl.isAnswered() && cl.holdsWindow() && cl.conn.service.locked.IsRemoved(cl.Peer)
@@ -237,7 +246,9 @@ func (c *connection) check() {
 		if cl := c.current(); cl != nil {
 			cl.followCap()
 		}
-		c.mustReset = c.mustReset || slices.ContainsFunc(c.claims, (*claim).awaitsRemovedHost)
+		if slices.ContainsFunc(c.claims, (*claim).awaitsRemovedHost) {
+			c.reset(errors.New("the other host has been removed"))
+		}
 	}
 	for _, cl := range c.claims {
 		cl.inquire(now)
@@ -253,7 +264,7 @@ func (c *connection) check() {
 	}
 	st, isLabelOverdue := c.State(), c.checkLabel()
 	if c.isHalfOpen && st.Written.Since(st.Acked) > 0 { // The other kernel would answer these bytes so, if they could reach it.
-		c.mustReset = true
+		c.reset(errSocketLost)
 	}
 	switch {
 	case c.mustReset:

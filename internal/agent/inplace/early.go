@@ -14,8 +14,8 @@ import (
 // early, by this host alone, if the other has just accepted one on the same route. It is then promised.
 //
 // A promise is as good as an answer of both: the claim is saved, counted and judged from then on, and outlives either agent.
-// Only a refusal differs. It resets the connection before a byte has left, and makes the next claim wait, so that its program hears
-// why. label.go has the other host's part. The agent's lock guards all of this.
+// Only a refusal differs. It ends the claim, or if the other host objects, the connection. The next claim waits, so that its program
+// hears why. label.go has the other host's part. The agent's lock guards all of this.
 
 // maxWelcomes bounds the routes that are remembered.
 const maxWelcomes = 1 << 14
@@ -168,14 +168,22 @@ func (cl *claim) checkPromise(now coflow.Time) {
 	}
 }
 
-// noteRefusal takes the reason for which a claim is aborted that the other host has not taken up. A promised one resets its
-// connection, unless the other host no longer schedules the port or stays away. It then fares like that host's older claims.
+// lapses are the reasons for which a host cannot take a claim that it does not object to. Overload alone can cause most of them.
+var lapses = []error{ErrUnavailable, ErrPort, ErrFull, ErrBroken, host.ErrTooManyFlows, host.ErrPeerLost}
+
+// noteRefusal takes the reason for which a claim is aborted that the other host has not taken up. After a lapse the connection
+// goes on without the claim, as it does if its program has waited and been refused. Otherwise a promised one is reset.
 // No byte that still waits may escape to a host that encrypts, even if the claim has been released.
 func (cl *claim) noteRefusal(why error) {
 	c := cl.conn
 	c.service.welcomes.refusedAt[cl.Peer] = c.service.locked.Now()
-	escapes := errors.Is(why, ErrUnavailable) || errors.Is(why, ErrPort) || errors.Is(why, host.ErrPeerLost) && c.InBand()
-	if cl.isOnlyPromised() && (!escapes || errors.Is(why, errEncrypts)) && !c.State().Has(clamp.Gone) {
-		c.mustReset, c.resetsPeer = true, true
+	isLapse := slices.ContainsFunc(lapses, func(lapse error) bool { return errors.Is(why, lapse) })
+	switch {
+	case !cl.isOnlyPromised() || c.State().Has(clamp.Gone):
+	case !isLapse || errors.Is(why, errEncrypts):
+		c.reset(why)
+		c.resetsPeer = true
+	case errors.Is(why, ErrBroken) && !cl.closed && c.interception == notIntercepted: // abort reports the others.
+		c.reportEscape(why)
 	}
 }

@@ -201,7 +201,7 @@ func TestANewConnectionsRequestWaitsForTheServersAgent(t *testing.T) {
 }
 
 // The server now accepts a connection only once it has bytes, so its host never has the socket.
-func TestALateRefusalResetsAndTheNextClaimHearsWhy(t *testing.T) {
+func TestALateRefusalLetsASoundConnectionGoAndTheNextClaimHearsWhy(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf, pool := b.register(), b.openPool()
@@ -215,15 +215,57 @@ func TestALateRefusalResetsAndTheNextClaimHearsWhy(t *testing.T) {
 	p := dial()
 	pool.order(tunnel.OpClaim, p, cf)
 	must(p.client.Write([]byte{1}))
-	defer context.AfterFunc(b.ctx, func() { p.client.Close() })()
-	if _, err := p.client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("the client's read returned %v, want a reset", err)
+	defer context.AfterFunc(b.ctx, func() { b.servers[1].Close(); p.client.Close() })()
+	server := must(b.servers[1].Accept())
+	defer server.Close()
+	must(server.Read(make([]byte, 1)))
+	b.transfer(server, p.client, 100*coflow.KB)
+	if escapes := b.metric(0, "in_place_escapes_total"); escapes != "1" {
+		t.Errorf("%s escapes are counted", escapes)
 	}
 	if answer := pool.give(tunnel.OpClaim, dial(), cf); answer.Code != tunnel.ClientFailed {
 		t.Errorf("the next claim got %+v", answer)
 	}
 	b.seal(cf)
 	if state := b.stateWithin(cf, 20*time.Second); state == allRead || !state.Ended() {
+		t.Errorf("the coflow is %v", state)
+	}
+}
+
+// The server's agent hears of the claim only after its coflow has completed.
+func TestAPromisedClaimsConnectionOutlivesItsCoflow(t *testing.T) {
+	testenv.Long(t)
+	const size = 100 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	first, second, pool, p := b.register(), b.register(), b.openPool(), b.connect(0, 1)
+	pool.order(tunnel.OpClaim, p, first)
+	b.fetch(p, size)
+	resume := b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, second)
+	restart := b.inject(fault.KillAgent, 1)
+	b.fetch(p, size)
+	pool.order(tunnel.OpRelease, p, client.Coflow{})
+	must(b.job.SealAndWait(b.ctx, second.ID, client.Seal{Tunnels: true, Received: true, AcceptBroken: true}))
+	resume()
+	restart()
+	b.expectNothingLeft()
+	b.fetch(p, size)
+}
+
+// It waits for a minute, and its coflow cannot then be vouched for.
+func TestAPoolsFirstClaimLapsesIfTheServersAgentStaysAway(t *testing.T) {
+	testenv.Long(t)
+	movesLittle(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf, pool, first, p := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
+	pool.order(tunnel.OpClaim, first, b.register())
+	b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, cf)
+	b.inject(fault.KillAgent, 1)
+	b.fetch(p, 100*coflow.KB)
+	p.close()
+	b.seal(cf)
+	if state := b.stateWithin(cf, 30*time.Second); state == allRead || !state.Ended() {
 		t.Errorf("the coflow is %v", state)
 	}
 }

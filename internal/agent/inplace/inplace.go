@@ -119,6 +119,7 @@ type Service struct {
 	returnedAt      coflow.Time // The agent last woke then from a longAbsence.
 	collectedAt     coflow.Time
 	searchAt        coflow.Time
+	logResetAt      coflow.Time
 	warnAt          coflow.Time
 	stats           Stats
 	diagnosis       Diagnosis

@@ -272,7 +272,7 @@ func (s *sender) failed(err error) {
 	case cl.closed && errors.Is(err, host.ErrPeerLost) && (cl.Ours || !cl.isJudged() || cl.coflowState().Finished()): // Else the judge may yet come back and ask.
 		cl.abort(err)
 	case cl.Reserved && !cl.closed && errors.Is(err, host.ErrPeerLost): // As in a tunnel. Its program would wait for a dead host for ever.
-		cl.conn.mustReset = true
+		cl.conn.reset(err)
 		cl.reportLoss(err)
 		cl.abort(err)
 	}

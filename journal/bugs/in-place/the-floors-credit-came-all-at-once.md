@@ -20,3 +20,17 @@ Its capacity had been lowered to a quarter. Its agent lost its disk, and was pau
 
 **Fix.** The kernel keeps the host's setup beside the book of usage, and a new agent takes it if it is newer than its disk's. The seed gives 1.045.
 That closes G35 for a host in place that has not rebooted. `TestAnEmptyDiskInPlaceKeepsToALoweredCapacity` gives 2.08 without it.
+
+## Fresh seeds
+
+We meant to run 300, and had the cores for 75: the first of 731000, 1731000, 7731000 and 17731000 on, in turn. Five failed. The last 35 ran after all these mends, and the others between them. No seed showed a wrong byte, ending or count.
+
+| seed | breach | cause |
+| --- | --- | --- |
+| 1731003 | `floor`, 1.016, and 1.001 on the later code | The receiver's agent is paused, and no signals pass. After 4 s the sender goes by the last window that it heard, which is wide, so each lane sends one train that the receiver has not paid for. |
+| 7731001 | `floor`, 1.198 | It has a paused receiver too, and a sender that restarts. It was not traced. |
+| 1731009 | `tenant_share`, 3.2 s, and 5.2 s on the later code | Two hosts have had no lease for ten minutes. It was not traced. |
+| 7731012 | `port_capacity`, 1.060 | It was not traced. |
+| 17731013 | `progress` and `tenant_share` | 6,159 coflows are behind an undeclared uplink of 10:1, which looks like G83. |
+
+None of these is mended. For the first, a sender that begins without credit could send one unit, and wait for the window in its ACK.
