@@ -82,6 +82,7 @@ type claimProgress struct {
 	CutShort    string        `json:",omitempty"` // This says why the program may have meant to write more.
 
 	Inbound *inboundOrigin `json:",omitempty"` // Only a claim that has a part needs this.
+	IsWhole bool           `json:",omitempty"` // See noteClose.
 }
 
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
@@ -412,6 +413,7 @@ func (cl *claim) close() {
 	if cl.sender != nil {
 		cl.sender.drain()
 	}
+	cl.noteClose()
 	if !cl.isJudged() && !cl.awaitsBill() { // No later agent has to wait for these bytes.
 		cl.unsave()
 		return
@@ -454,6 +456,7 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	c.notePeersFate(why)
+	cl.part.isAborted = true
 	cl.noteJudgesWord(false, why)
 	if cl.Ours && !cl.Established && !cl.isUnclaimed() {
 		cl.noteRefusal(why)

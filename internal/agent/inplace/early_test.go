@@ -255,7 +255,7 @@ func TestAPromisedClaimsConnectionOutlivesItsCoflow(t *testing.T) {
 // It waits for a minute, and its coflow cannot then be vouched for.
 func TestAPoolsFirstClaimLapsesIfTheServersAgentStaysAway(t *testing.T) {
 	testenv.Long(t)
-	movesLittle(t)
+	waitsAMinute(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf, pool, first, p := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
 	pool.order(tunnel.OpClaim, first, b.register())

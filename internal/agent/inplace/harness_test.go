@@ -73,6 +73,23 @@ func runAtOnce(t *testing.T, n int) { ownBounds.Store(t.Name(), make(chan struct
 // movesLittle is for a test whose subtests do hardly anything but wait.
 func movesLittle(t *testing.T) { runAtOnce(t, 6) }
 
+// longLived has the names of the tests that outwait an agent's patience with its peer.
+var longLived sync.Map
+
+// waitsAMinute is movesLittle for such a test, which then has as long for its work as any other.
+func waitsAMinute(t *testing.T) {
+	movesLittle(t)
+	longLived.Store(t.Name(), true)
+}
+
+func lifeOf(t *testing.T) time.Duration {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	if _, waits := longLived.Load(test); waits {
+		return 3 * time.Minute
+	}
+	return 2 * time.Minute
+}
+
 func boundOf(t *testing.T) chan struct{} {
 	test, _, _ := strings.Cut(t.Name(), "/")
 	if bound, found := ownBounds.Load(test); found {
@@ -93,7 +110,7 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 	bound := boundOf(t)
 	bound <- struct{}{}
 	t.Cleanup(func() { <-bound })
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), lifeOf(t))
 	t.Cleanup(cancel)
 	links.Hosts = o.Hosts
 	network := must(netns.New(links))

@@ -27,7 +27,9 @@ const longAbsence = 10 * time.Second
 type claimedPart struct {
 	inboundEnd   coflow.Bytes // It is unlimited until the other host has said where the claim's bytes end.
 	outboundSent coflow.Bytes // This host has counted so many that it has sent.
+	isAborted    bool
 	isSettled    bool
+	isRestored   bool        // The claim began under an earlier agent.
 	acceptedAt   coflow.Time // On the other host, the judge was last known to have the claim then.
 }
 
@@ -48,7 +50,7 @@ func (cl *claim) isOnBill() bool {
 // mayCount reports whether this host may add the claim's bytes to its coflow's count now. A watermark makes up for the wait.
 func (cl *claim) mayCount() bool {
 	switch {
-	case !cl.isOnBill():
+	case !cl.isOnBill() || cl.IsWhole:
 		return true
 	case cl.Ours:
 		return cl.hasTakenHold()
@@ -67,6 +69,14 @@ func (cl *claim) noteJudgesWord(delivered bool, why error) {
 	if delivered || errors.Is(why, errForgotten) {
 		cl.part.acceptedAt = coflow.Never
 	}
+}
+
+// noteClose follows a close that is no abort. The judge gives up no claim so young, or one that it has accepted, without taking
+// these bytes off its bill. So this host counts them whatever it hears next: the judge may die before it has saved its own count.
+func (cl *claim) noteClose() {
+	s := cl.conn.service
+	isYoung := !cl.part.isRestored && s.locked.Now() < cl.beganAt+longAbsence && (s.returnedAt == 0 || cl.beganAt > s.returnedAt+longAbsence)
+	cl.IsWhole = !cl.Ours && cl.isJudged() && !cl.part.isAborted && cl.isOnBill() && (cl.Promised && isYoung || cl.mayCount())
 }
 
 // noteOrigin follows the header of an inbound flow. It reports whether the claim's note must have that.

@@ -111,7 +111,7 @@ func TestTheJudgeCountsWhatItsServersHostNeverTellsOf(t *testing.T) {
 func TestUsageHasNothingTwiceOfAClaimThatAnAbsentAgentStillHolds(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	movesLittle(t)
+	waitsAMinute(t)
 	const size = 100 * coflow.KB
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent} {
 		t.Run(string(kind), func(t *testing.T) {

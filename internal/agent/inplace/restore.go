@@ -126,7 +126,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
 	cl.noteKey = key
-	cl.part.isSettled = c.Bill().LastClaim == cl.Serial
+	cl.part.isSettled, cl.part.isRestored = c.Bill().LastClaim == cl.Serial, true
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {
