@@ -3,6 +3,7 @@ package inplace_test
 import (
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -222,4 +223,21 @@ func TestUsageIsExactThroughKillsOfTheOpenersAgent(t *testing.T) {
 			b.expectUsage(2*size, 20*time.Second)
 		})
 	}
+}
+
+// A FIN, or its ACK, may pass just as the socket ends, and is then in no total of TCP's.
+func TestUsageIsExactForManyShortConnections(t *testing.T) {
+	testenv.Long(t)
+	const connections, size = 600, 100
+	b := newTestbed(t, intercepting(2))
+	for range connections {
+		p := b.connect(0, 1)
+		b.exchange(p, size)
+		var closing sync.WaitGroup
+		closing.Go(func() { p.server.Close() })
+		p.client.Close()
+		closing.Wait()
+	}
+	b.expectNothingLeft()
+	b.expectUsage(connections*2*size, time.Minute)
 }

@@ -38,6 +38,11 @@ So it took the connection for one that leaves the cluster, and let it run free a
 
 **And one in the mend.** A paused agent noticed its absence only at its next heartbeat, and could count first. 3 of 20 runs then billed 1,000,000 of 800,000. A count now reads the clock itself.
 
+**A count that was 4,337 bytes short.** `TestPromisedClaimsAreCountedExactlyThroughKillsAndPauses` failed so once on a listed port, on very crowded cores. 84 further runs did not repeat it, so the cause is a guess.
+They showed some four claims in each run that a restarted server did not count, since the judge had ended them. The judge's count was then the only one, and a kill can take that. The server now counts a claim that has closed in good order whatever it hears next, and its note says so.
+
+**A FIN taken off twice.** With no fault, 4 of 600 short connections were billed a byte too little. The hook had seen a FIN or its ACK, but the socket had ended before TCP added that to its total. The slot now has each direction's first sequence number, which shows whether a total has the FIN.
+
 ## A crash
 
 The kernel's totals and the book go with the host. The disk has all but the last quarter of a second, and nothing that moved while the agent was down.
@@ -50,6 +55,7 @@ That needs no new format in the log. `GetUsage` leaves the row out, and names it
 ## What is left
 
 - A released claim whose coflow is cancelled stops counting at once, so its bytes that are under way can be in neither the count nor the bill. That count says that it is a lower bound.
+- If two living agents cannot reach each other for a minute while a released claim's connection goes on, the server may count what the judge then bills. That is from reading, and was not staged.
 - Bytes of a coflow whose count has settled are billed by their receiver's agent, and so not while that is down.
 
 **Tests.** `parts_test.go` in `agent/inplace`.

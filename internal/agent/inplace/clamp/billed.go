@@ -82,15 +82,19 @@ func (a *account) rollBack(committed uint64) {
 
 // Delivered returns how many bytes TCP has delivered, in both directions. It can lag by a packet. This host must have opened the connection.
 func (c *Conn) Delivered() coflow.Bytes {
-	st := c.State()
-	delivered := coflow.Bytes(st.AckedTotal+st.ReceivedTotal) - 1 // TCP counts the SYN, and each FIN.
-	if st.Has(finTaken) {
-		delivered--
+	totals, st, first := c.State(), c.State(), c.slot.First // A total must not have a FIN that the rest lacks.
+	return payloadIn(totals.AckedTotal-1, Seq(first[coflow.Egress]), st.Written, st.isFinAcked()) + // TCP counts the SYN too.
+		payloadIn(totals.ReceivedTotal, Seq(first[coflow.Ingress]), st.Received, st.Has(finTaken))
+}
+
+// payloadIn takes any FIN off a direction's total. One that passes as the socket ends is in no total, which only the sequence
+// numbers show. They cannot if the first is not known, or the SYN had bytes.
+func payloadIn(total int64, first, end Seq, hasFin bool) coflow.Bytes {
+	beyond := (first + Seq(total)).Since(end)
+	if first != 0 && beyond == 1 || hasFin && (first == 0 || beyond > 1) {
+		total--
 	}
-	if st.isFinAcked() {
-		delivered--
-	}
-	return delivered
+	return coflow.Bytes(max(total, 0))
 }
 
 // Bill returns what SetBill was last given.

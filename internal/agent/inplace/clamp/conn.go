@@ -274,7 +274,7 @@ func (c *Conn) Cgroup() uint64 { return c.slot.Cgroup }
 
 // Intercept has an adopted connection pass for one that the kernel has Intercepted, also with the next agent.
 func (c *Conn) Intercept(user uint32) {
-	c.slot.User, c.slot.Cgroup = user, 0
+	c.slot.User, c.slot.Cgroup, c.slot.First = user, 0, [2]uint32{}
 	// Programs that have since been removed may have held it, and their agent billed it.
 	c.kernel.accounts[c.Number].now = entry{Bill{Settled: c.Delivered()}, atomic.LoadUint32(&c.slot.Generation)}
 	atomic.OrUint32(&c.slot.Events, uint32(Intercepted))

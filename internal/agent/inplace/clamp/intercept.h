@@ -105,6 +105,8 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->namespace = namespace;
 	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;
+	slot->first[EGRESS] = ack;
+	slot->first[INGRESS] = peer_seq;
 	slot->mode = BOTH_WAYS;
 	slot->user = user;
 	slot->cgroup = cgroup;

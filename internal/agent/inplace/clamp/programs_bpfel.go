@@ -379,6 +379,7 @@ type bpfSlot struct {
 	TrickledUntil uint64
 	AckedTotal    int64
 	ReceivedTotal int64
+	First         [2]uint32
 	Tuple         bpfTuple
 	_             [4]byte
 	Namespace     uint64
@@ -387,7 +388,7 @@ type bpfSlot struct {
 	Addressed     uint32
 	NextHop       [6]uint8
 	OwnAddress    [6]uint8
-	_             [56]byte
+	_             [48]byte
 }
 
 type bpfSocketInfo struct {

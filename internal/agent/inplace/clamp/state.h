@@ -152,6 +152,7 @@ struct slot {
 	__u64 cgroup;    // One that was intercepted was opened in the cgroup with this ID.
 	__u64 answered_until, trickled_until;
 	__s64 acked_total, received_total;
+	__u32 first[SIDES]; // These are the sequence numbers of its first bytes, if the kernel has intercepted it, and else 0.
 	struct tuple tuple;
 	__u64 namespace; // This is the cookie of the socket's network namespace.
 	__u32 interface; // This is the index of the one that the connection uses.
