@@ -58,7 +58,7 @@ With no cap in use, on `b2bc9589`, it had 40%. A mend needs a mark on each cappe
 
 **XF2.** The off switch reaches a dead agent's host in a signal, and a server with no agent sends none. A capped download stayed at 4% of the port. With one connection to another agent, all ran free. The test is `TestTheOffSwitchReachesADeadAgentsHostWithOnlyExternalConnections`.
 
-**XF3.** 1,833 short unclaimed connections were billed 14 bytes too few. `Conn.Delivered` took a FIN off TCP's count once a packet had shown it. The likely race is that the socket ends in between, and never counts that FIN. Pausing the agent did not stage it.
+**XF3.** 1,833 short unclaimed connections were billed 14 bytes too few. `Conn.Delivered` took a FIN off TCP's count once a packet had shown it. The likely race is that the socket ends in between, and never counts that FIN. Pausing the agent did not stage it. It has since been [staged and mended](../bugs/counts/an-unanswered-claim-left-bytes-unbilled.md).
 It now goes by the socket's own flag, and 3,005 connections lacked 1 byte. That is one run of each, minutes apart. The rest is not traced, and has no test. A skipped tracepoint, which leaves the last counts stale, would explain it.
 
 **XF4.** The manual says that external bytes do not count on an uplink. We did not run that, and it has no test.

@@ -83,8 +83,9 @@ func (a *account) rollBack(committed uint64) {
 // Delivered returns how many bytes TCP has delivered, in both directions. It can lag by a packet. This host must have opened the connection.
 func (c *Conn) Delivered() coflow.Bytes {
 	totals, st, first := c.State(), c.State(), c.slot.First // A total must not have a FIN that the rest lacks.
-	return payloadIn(totals.AckedTotal-1, Seq(first[coflow.Egress]), st.Written, st.isFinAcked()) + // TCP counts the SYN too.
-		payloadIn(totals.ReceivedTotal, Seq(first[coflow.Ingress]), st.Received, st.Has(finTaken))
+
+	sent := payloadIn(totals.AckedTotal-1, Seq(first[coflow.Egress]), st.Written, st.isFinAcked()) // TCP counts the SYN too.
+	return sent + payloadIn(totals.ReceivedTotal, Seq(first[coflow.Ingress]), st.Received, st.Has(finTaken))
 }
 
 // payloadIn takes any FIN off a direction's total. One that passes as the socket ends is in no total, which only the sequence
