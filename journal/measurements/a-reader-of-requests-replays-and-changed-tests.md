@@ -31,6 +31,7 @@ A short message now goes first only while its tenant's cap would let a small cof
 ## Weaker, and left so
 
 - **`APausedAgentLetsAShortMessagePassAndThenOnlyTheFloor`** allows 3.0 MB in the first second, where it allowed 2.0. Its new check of the next three seconds is sound. With the kernel's clock off, 20 runs had 1.42 to 1.99 MB, and spent no loan. But 2.0 is the floor's exact rate, with no room for the bucket that `floor` allows, and a lane may save up for 250 ms. With the clock on, the loan is spent too. So the old limit was wrong, and the new one is wider than today's default needs.
+- **`UsageHasNothingTwiceOfAClaimThatAnAbsentAgentStillHolds`**, which is new too, may last three minutes and not two, since it must outwait an agent for one. Its faults and its exact total are the same.
 - **The audit's search for an order of calls** gets a hundredth of its steps after eight undecided histories. A breach can then show as void, but never as held. Steps in place of seconds are as strict.
 - **`port_capacity`** now excuses a server with no agent whenever it is idle, and some of its bytes are granted after they have moved. That is new traffic, and no check of other traffic changed. But it is an exception to "no byte moves without a grant".
 
@@ -42,6 +43,7 @@ A short message now goes first only while its tenant's cap would let a small cof
 | `ACapHoldsWhileAPeersAgentIsDown`, `UsageHasWhatMovesUnderAClaimThatIsNeverAnswered`, `ACrowdInPlaceMovesWheneverItsPortIsCut` | Their marks are gone. The first counts headers too. The second waits longer, for an exact total in both directions. T91 has a new marked case. |
 | `ACrowdsUnusedGrantsShutOutNeitherTheSliceNorTheProbes` | It keeps 30 ms of room and not 75, which is all that a host keeps for unused grants. The code that only the test reached is gone. |
 | `Tokens`, `TwoThousandHostsStayReadable`, `AProcessIsInRealTimeOnlyOnCrowdedCores`, the sorter, `headlines.golden` | Each follows a changed behaviour, and is as exact. |
+| `ALateRefusalLetsASoundConnectionGoAndTheNextClaimHearsWhy` | It wanted a reset, and now wants the bytes and one escape, which is the changed behaviour. Two tests still want the reset after an objection. |
 | the simulator's two stages, `t.Parallel`, the fetches' payload | `-run` and `-skip` share one pattern. No check or byte changed. |
 | the load's drivers, repeats and retries | No check changed. The bound on repeats and the longer gaps between claims apply to every run that has them, so timings under overload do not compare with older ones. |
 
@@ -52,6 +54,7 @@ A short message now goes first only while its tenant's cap would let a small cof
 | `a62e18f5`, `cb5295f5` | An answer from a look-up that came before the check of leadership. A waiter that misses its change or its abandonment. A seal that overtakes its registration, or skips its pool. | Nothing. `sealToEnd` takes only seals with no flows, and so no attempts. A ticket that skips the planner is under 500 ms old, and still doubted. |
 | `f79b4d5c`, `c426223b` | A change that the planner hears before the coflow, a checkpoint during the replay, and a shared list that either side changes. | Nothing. Seals and ends tell of the coflow first, and the planner copies what it keeps. |
 | `def74ff9` | A false `complete`. | Nothing. A write and a close now exclude each other, and a copy is never taken for TLS's own. |
-| `a5da1f87` | A stall. | With over 48 dead peers, a host that returns waits about 1.2 s for each 48. Streams have no floor meanwhile, so that can break `progress`. Not staged. |
+| `a5da1f87` | A stall. | With over 48 dead peers, a host that returns waits about 1.2 s for each 48. Streams have no floor meanwhile, so that can break `progress`. Not staged. The slower pings leave a crowd its floor: 94 to 95% of it, in three runs before and three after. |
+| `43cf3c75` | Clear text to a host that encrypts, a silent escape, and a false `complete`, after a promised claim lapses. | Nothing. A host checks its encryption before its room or its socket, and the judge still reports the abort. |
 
 No fault was injected for these, so they are no check of the promises under load.
