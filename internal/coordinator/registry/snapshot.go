@@ -303,7 +303,7 @@ func (d *decoder) record(in *storev1.Coflow) *record {
 		}
 		r.live.asked, r.live.revived = each(u.Asked, decodeReading), u.Revived
 		r.Turnover, r.live.callers = plan.Turnover(u.Turnover), each(u.Callers, decodeCaller)
-		if len(u.Callers) == 0 {
+		if len(u.Callers) == 0 && !r.State.Ended() {
 			r.readOlderCallers(u.SoleCallers)
 		}
 		r.HasEntrance = r.HasEntrance && !r.live.callers.has(agentCaller)

@@ -111,3 +111,19 @@ func TestLateBytesOfACoflowThatWasRenamedGoToItsApplication(t *testing.T) {
 		}
 	}
 }
+
+// The reader of older snapshots gave a caller to the record of an ended coflow, which keeps none.
+func TestAnUnsettledCountOfASealedCoflowIsRestoredAsItWas(t *testing.T) {
+	r := newCurrentCluster(t)
+	c := apply(t, r, 0, Register{Name: "app/run", Arrival: 1})
+	apply(t, r, 0, Seal{Coflow: c.ID, Seal: coflow.Seal{Flows: coflow.FirstFlows(1)}})
+	apply(t, r, 0, Cancel{Coflow: c.ID})
+	state := r.Snapshot().Encode()
+	restored, err := Restore(state)
+	if err != nil || r.IsSettled(c.ID) {
+		t.Fatalf("the count should be unsettled, and the snapshot whole: %v", err)
+	}
+	if again := restored.Snapshot().Encode(); !slices.Equal(again, state) {
+		t.Errorf("the snapshot %q has become %q", state, again)
+	}
+}
