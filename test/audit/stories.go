@@ -21,7 +21,10 @@ import (
 // A story is one scripted bad day on a quiet cluster. It tells what it sees, and notes what breaks a promise.
 var stories = map[string]func(*cluster){
 	"accept-across-a-restart": acceptAcrossARestart,
+	"backups":                 backups,
+	"bills":                   bills,
 	"broken-tunnel":           brokenTunnel,
+	"chores":                  chores,
 	"crowded-restart":         crowdedRestart,
 	"cut-handshake":           cutHandshake,
 	"dead-bystander":          deadBystander,
@@ -35,16 +38,21 @@ var stories = map[string]func(*cluster){
 	"in-place-cut":            cutInPlace,
 	"in-place-dead-agent":     closedWhileDead,
 	"in-place-endings":        endings(inPlace),
+	"in-place-external":       external,
 	"in-place-half-closed":    halfClosed(inPlace),
+	"in-place-off-switch":     offSwitch,
 	"in-place-outranked":      outranked(inPlace),
 	"in-place-restart":        restartBeforeLastByte,
 	"in-place-squeezed":       squeezed(inPlace),
+	"in-place-terms":          terms(inPlace),
+	"in-place-urgency":        urgency(inPlace),
 	"late-requests":           lateRequests,
 	"lost-acknowledgement":    lostAcknowledgement,
 	"manners":                 manners,
 	"one-down-one-restarted":  oneDownOneRestarted,
 	"outranked":               outranked("", viaTunnel),
 	"parked-too-soon":         parkedTooSoon,
+	"policies":                policies,
 	"pool-handovers":          poolHandovers,
 	"power-cut":               powerCut,
 	"provisional-failovers":   provisionalFailovers,
@@ -53,13 +61,16 @@ var stories = map[string]func(*cluster){
 	"short-counts":            shortCounts,
 	"squeezed":                squeezed(""),
 	"squeezed-tunnel":         squeezed(viaTunnel),
+	"terms":                   terms(""),
 	"two-hosts-cut":           longSilence(cutTwoHosts),
 	"unseen-tunnel":           unseenTunnel,
+	"urgency":                 urgency(""),
 	"writer-left-waiting":     writerLeftWaiting,
 }
 
-// crowds are the stories of stories_crowds.go. They excuse no stall of the machine, so each is told alone.
-var crowds = []string{"crowded-restart", "in-place-outranked", "in-place-squeezed", "outranked", "squeezed", "squeezed-tunnel"}
+// crowds are the stories of stories_crowds.go and stories_terms.go. They excuse no stall of the machine, so each is told alone.
+var crowds = []string{"crowded-restart", "in-place-outranked", "in-place-squeezed", "outranked", "squeezed", "squeezed-tunnel",
+	"in-place-external", "in-place-off-switch", "in-place-terms", "in-place-urgency", "terms", "urgency"}
 
 func tell(story, bin, state string, p plan) {
 	playable := func(name string) bool {

@@ -105,7 +105,7 @@ func (v *server) serve(ctx context.Context, o order) error {
 // call is the client's side of an exchange.
 func (a *app) call(ctx context.Context, o order) error {
 	open := map[string]func(context.Context, order) (*net.TCPConn, func(ok bool), error){
-		viaTunnel: openTunnel, viaPool: a.borrow, inPlace: claim}[o.Spec.Via]
+		viaTunnel: openTunnel, viaPool: a.borrow, inPlace: claim, unclaimed: dialServer}[o.Spec.Via]
 	conn, release, err := open(ctx, o)
 	if err != nil {
 		return err
@@ -215,6 +215,11 @@ func openTunnel(ctx context.Context, o order) (*net.TCPConn, func(bool), error) 
 		request.Close()
 	}
 	return conn, func(bool) { request.Close() }, err
+}
+
+func dialServer(ctx context.Context, o order) (*net.TCPConn, func(bool), error) {
+	conn, err := dial(ctx, hostAddress(o.Spec.server()), tunnelPort)
+	return conn, func(bool) {}, err
 }
 
 func claim(ctx context.Context, o order) (*net.TCPConn, func(bool), error) {

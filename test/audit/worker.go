@@ -36,7 +36,7 @@ type flow struct {
 	Half bool   // the writer gets no answer; outside a pool, the reader first shuts down its writing
 }
 
-const viaTunnel, viaPool, inPlace = "tunnel", "pool", "in place"
+const viaTunnel, viaPool, inPlace, unclaimed = "tunnel", "pool", "in place", "unclaimed"
 
 func (f flow) connection() bool { return f.Via != "" }
 
