@@ -52,12 +52,12 @@ func (p *peerLinks) exchangeDirectories(host coflow.Host, connected func()) erro
 // dialAndGreet dials a peer and exchanges greetings with it. If that is to open a link, it waits for its turn.
 func (p *peerLinks) dialAndGreet(ctx context.Context, host coflow.Host, opening *link, local handshake.Local) (*handshake.Conn, error) {
 	p.mu.Lock()
-	peer, isSilent := p.directory.Host(host), p.silent[host]
+	peer := p.directory.Host(host)
 	p.mu.Unlock()
 	if peer.Address == "" {
 		return nil, errors.New("the host has left the cluster")
 	}
-	dialled := p.awaitRedial(ctx, isSilent)
+	isSilent, dialled := p.awaitRedial(ctx, host)
 	beginHandshake, done := p.awaitTurn(ctx, opening)
 	defer done()
 	conn, err := handshake.Dial(ctx, &p.running, p.dialer, peer.Address, !isSilent)

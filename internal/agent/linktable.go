@@ -12,14 +12,14 @@ type linkTable struct {
 	striped int                 // how many have dialled stripes
 	flowsTo map[coflow.Host]int // for each peer that has any, whether or not it has a link
 	hedges  hedgeBackoff
-	silent  map[coflow.Host]bool // See redials.go.
-	redials chan struct{}        // It holds one for each dial of a silent peer.
+	silent  map[coflow.Host]chan struct{} // See redials.go. A peer's is closed when it is silent no more.
+	redials chan struct{}                 // It holds one for each dial that has had to take a turn.
 }
 
 func newLinkTable() linkTable {
 	return linkTable{
 		bySide: [2]map[coflow.Host]*link{{}, {}}, flowsTo: map[coflow.Host]int{},
-		silent: map[coflow.Host]bool{}, redials: make(chan struct{}, mostRedials),
+		silent: map[coflow.Host]chan struct{}{}, redials: make(chan struct{}, mostRedials),
 	}
 }
 

@@ -12,29 +12,38 @@ import (
 // queue, at its host or at this one. Dials lengthen that queue, and end the links of further peers, so they once kept a
 // cluster down for minutes after its load had gone. See journal/bugs/in-place/signals-kept-the-network-full.md.
 //
-// So a silent peer gets one dial at a time, and only so many of them are dialled at once. A dial that is answered makes
-// room within a round trip, and so all links are back soon after a cut has healed.
+// So a silent peer gets one dial at a time. If most peers are silent, the fault may be this host's, and only so many of them
+// are dialled at once. The others wait until a dial ends, or until they have dialled this host themselves.
 
 // mostRedials covers a rack that is cut off.
 const mostRedials = 48
 
 // noteSilence takes the reason for which a link or its dial has ended, or nil for a link that is up.
 func (t *linkTable) noteSilence(peer coflow.Host, why error) {
-	if failure, is := errors.AsType[net.Error](why); is && failure.Timeout() {
-		t.silent[peer] = true
-	} else {
+	failure, isNetworks := errors.AsType[net.Error](why)
+	switch heard, isSilent := t.silent[peer], isNetworks && failure.Timeout(); {
+	case isSilent && heard == nil:
+		t.silent[peer] = make(chan struct{})
+	case !isSilent && heard != nil:
+		close(heard)
 		delete(t.silent, peer)
 	}
 }
 
 // awaitRedial returns when a peer may be dialled, or ctx has ended. The lock must not be held.
-func (t *linkTable) awaitRedial(ctx context.Context, isSilent bool) (dialled func()) {
-	if isSilent {
+func (p *peerLinks) awaitRedial(ctx context.Context, peer coflow.Host) (isSilent bool, dialled func()) {
+	p.mu.Lock()
+	heard, linksUp := p.silent[peer], p.counts.LinksOpened-p.counts.LinksClosed
+	mostAreSilent := 2*uint64(len(p.silent)) > linksUp // A peer has a link each way.
+	p.mu.Unlock()
+	if heard != nil && mostAreSilent {
 		select {
-		case t.redials <- struct{}{}:
-			return func() { <-t.redials }
+		case p.redials <- struct{}{}:
+			return true, func() { <-p.redials }
+		case <-heard:
+			return false, func() {}
 		case <-ctx.Done():
 		}
 	}
-	return func() {}
+	return heard != nil, func() {}
 }

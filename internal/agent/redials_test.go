@@ -57,7 +57,7 @@ func TestSilentPeersAreDialledOneDialAndFewPeersAtATime(t *testing.T) {
 		})
 		return n
 	}
-	b.eventually("every peer was silent", func() bool { return count(func(h coflow.Host) bool { return a.links.silent[h] }) == peers })
+	b.eventually("every peer was silent", func() bool { return count(func(h coflow.Host) bool { return a.links.silent[h] != nil }) == peers })
 	mu.Lock()
 	most = 0
 	mu.Unlock()
@@ -70,6 +70,43 @@ func TestSilentPeersAreDialledOneDialAndFewPeersAtATime(t *testing.T) {
 	}
 	mu.Unlock()
 	b.eventually("every link was back", func() bool {
-		return count(func(h coflow.Host) bool { return a.isLinkedTo(h) && !a.links.silent[h] }) == peers
+		return count(func(h coflow.Host) bool { return a.isLinkedTo(h) && a.links.silent[h] == nil }) == peers
 	})
+}
+
+// T360. A peer that returned once waited behind the dials of all those that had not.
+func TestAReturningPeerWaitsForNoOtherDial(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ othersAreLinked, dialsItself bool }{
+		"if most peers are linked": {othersAreLinked: true},
+		"if it dials this host":    {dialsItself: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newTestbed(t, 3)
+			a := b.agents[0]
+			if test.othersAreLinked {
+				b.transfer(b.client(0), b.client(2), "h2", 2, 1)
+				b.transfer(b.client(2), b.client(0), "h0", 3, 1)
+			}
+			a.WithLock(func() {
+				a.links.noteSilence(1, context.DeadlineExceeded)
+				for range mostRedials { // as if so many other dials never ended
+					a.links.redials <- struct{}{}
+				}
+			})
+			linkIs := func(holds func(*link) bool) func() bool {
+				return func() (ok bool) {
+					a.WithLock(func() { ok = holds(a.links.get(coflow.Egress, 1)) })
+					return ok
+				}
+			}
+			must(b.writer(b.client(0), 1, "h1").Write([]byte{1}))
+			if test.dialsItself {
+				b.eventually("a link waited for its dial", linkIs(func(l *link) bool { return l != nil }))
+				b.transfer(b.client(1), b.client(0), "h0", 4, 1)
+			}
+			b.eventually("the link was up", linkIs((*link).isUp))
+		})
+	}
 }

@@ -45,10 +45,15 @@ Now a claim also gets twelve refusals, however long they take. We staged this on
 
 The first form of `pings.h` also held back the ping that rides on an answer. A server then never learned that its signals pass, which an existing test caught.
 
-**Cost.** After a cut of over 1.5 s, a link may come back up to 1 s after it has healed, where it took 0.4 s. While flows wait for over 48 dead hosts, one that returns waits for its turn, unless it dials first.
+**Cost.** After a cut of over 1.5 s, a link may come back up to 1 s after it has healed, where it took 0.4 s. Two hosts that have both lost most of their peers, and over 48, still wait for a turn.
 A connection whose pings were lost may wait 0.8 s for the next.
+
+**The limit of 48 broke `progress` for a host that returned.** With N silent peers it waited N/40 s for its turn, and dialling first did not help it: a dial that already waited was not woken.
+Now the peer's own dial ends that wait. And the limit holds only while over half of an agent's peers are silent, since otherwise its own path is sound.
+A flooded host gets no more dials from each healthy one than before, when those had under 48 silent peers. We did not repeat the run on 252 hosts.
+A lease would have been a simpler sign of a sound path, but no fault of the coordinators may excuse a stall.
 
 **What remains (T360).** A machine that cannot carry its packets still falls behind for as long as that lasts, breaks `progress`, and its hosts' TCP sent up to 1.38 of a port in 100 ms. We did not trace that.
 On such a machine, dials and knocks are now about half of what it sends. In one run, flows on two such machines ended a minute or two after those were healthy again. We guess that they ran unscheduled, with TCP's own back-off.
 
-**Tests.** `TestUnansweredPingsGrowRare` and `TestAPromisedClaimOutlastsALostAckAndALateAnswer` in `internal/agent/inplace`, `TestSilentPeersAreDialledOneDialAndFewPeersAtATime` in `internal/agent`, and `TestClaimsShareTheirDialsOfASuspectHost` in `internal/agent/tunnel`.
+**Tests.** `TestUnansweredPingsGrowRare` and `TestAPromisedClaimOutlastsALostAckAndALateAnswer` in `internal/agent/inplace`, `TestSilentPeersAreDialledOneDialAndFewPeersAtATime` and `TestAReturningPeerWaitsForNoOtherDial` in `internal/agent`, and `TestClaimsShareTheirDialsOfASuspectHost` in `internal/agent/tunnel`.
