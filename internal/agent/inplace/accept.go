@@ -3,7 +3,6 @@ package inplace
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
@@ -27,7 +26,7 @@ func (s *Service) Offered(key coflow.FlowKey, from coflow.Host, text string) {
 	}
 	s.offers.Go(func() {
 		if o.Ours && !o.Established && !o.Reserved && !o.Promised && !key.Coflow.Standing() && !s.awaitPrograms() {
-			s.agent.WithLock(func() { s.locked.Refuse(key, refusalMark+obstruction{s.node.Self.Name, errLoading}.Error()) })
+			s.agent.WithLock(func() { s.locked.Refuse(key, encodeRefusal(obstruction{s.node.Self.Name, errLoading})) })
 			return
 		}
 		<-s.running
@@ -67,7 +66,7 @@ func (s *Service) answerOffer(o offer) {
 		err = fmt.Errorf("%w; %w", err, fate)
 	}
 	if err != nil {
-		s.locked.Refuse(o.key, refusalMark+err.Error())
+		s.locked.Refuse(o.key, encodeRefusal(err))
 	}
 }
 
@@ -150,41 +149,4 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 		return cl, err
 	}
 	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
-}
-
-// errForgotten is the refusal of a judge that cannot know how its claim has ended.
-var errForgotten = errors.New("has lost track of its claim, as after a reboot")
-
-// refusalMark starts the reason of an abort after which the other host must not open its flow again.
-const refusalMark = "the claim is void: "
-
-// errSocketLost ends a refusal after which the other host must not let the connection run free.
-var errSocketLost = errors.New("its socket is gone")
-
-// errSocketUnseen ends one after which it may do so only if the socket shows that it can still be reached.
-var errSocketUnseen = errors.New("its pod went unseen")
-
-func (cl *claim) refusalFor(why error) string {
-	if c := cl.conn; cl.Established && c.isLost(c.State()) {
-		why = fmt.Errorf("%w; %w", why, errSocketLost)
-	} else if fate := c.service.cutOff[cl.name()]; fate != nil {
-		why = fmt.Errorf("%w; %w", why, fate)
-	}
-	return refusalMark + why.Error()
-}
-
-// A refusal is the other host's reason, which it could send only as text.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
-
-func (r refusal) Is(cause error) bool { return strings.Contains(string(r), cause.Error()) }
-
-// refusalIn returns the other host's refusal, or nil if that is not why a flow ended.
-func refusalIn(err error) error {
-	_, reason, found := strings.Cut(err.Error(), refusalMark)
-	if !found {
-		return nil
-	}
-	return refusal(reason)
 }

@@ -426,9 +426,17 @@ func (cl *claim) close() {
 // errLoss marks a loss that one of the two hosts has seen.
 var errLoss = fmt.Errorf("%w with a loss", ErrBroken)
 
+// These say what has become of the bytes that this host has seen lost. A refusal has no code for them, so they never
+// stand for the other host's loss.
+var (
+	ErrUnread  = errors.New("unread")
+	errUnsent  = errors.New("unsent")
+	errMissing = errors.New("missing")
+)
+
 // lose ends a claim of which n bytes will never be read.
-func (cl *claim) lose(n coflow.Bytes, fate string) {
-	why := fmt.Errorf("%w: %d bytes %s on %s", errLoss, n, fate, cl.conn.service.node.Self.Name)
+func (cl *claim) lose(n coflow.Bytes, fate error) {
+	why := fmt.Errorf("%w: %d bytes %w on %s", errLoss, n, fate, cl.conn.service.node.Self.Name)
 	cl.reportLoss(why)
 	cl.abort(why)
 }

@@ -178,7 +178,7 @@ func (r *receiver) confirm(st clamp.State) {
 	}
 	switch {
 	case !r.taken && (st.Has(clamp.Abandoned) || st.Has(clamp.Gone) && missing > 0):
-		cl.lose(unread, "unread")
+		cl.lose(unread, ErrUnread)
 	case !r.taken:
 	case cl.isJudged() && cl.Ours && (!cl.closed || cl.sender != nil):
 	default:
@@ -228,7 +228,7 @@ func (r *receiver) checkArrival(now coflow.Time) {
 	}
 	r.overdueAt = 0
 	if missing := r.end() - r.ruler.offset(next, cl.conn.State().ReceivedTotal); missing > 0 {
-		cl.lose(missing, "missing")
+		cl.lose(missing, errMissing)
 	}
 }
 
@@ -237,7 +237,7 @@ func (r *receiver) checkSocket() {
 	cl, st := r.claim, r.claim.conn.State()
 	end, known := cl.conn.OwnedUpTo(clamp.OwnerOf(cl.Serial))
 	if unread := end.Since(st.Received); known && unread > 0 && st.Has(clamp.Gone) && !r.finished {
-		cl.lose(coflow.Bytes(unread), "unread")
+		cl.lose(coflow.Bytes(unread), ErrUnread)
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *sender) follow(st clamp.State) {
 	s.mark(st, false)
 	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() {
 		if unsent := cl.Size - cl.sentOffset(st.Sent, st); unsent > 0 {
-			cl.lose(unsent, "unsent")
+			cl.lose(unsent, errUnsent)
 			return
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -183,7 +182,7 @@ func (s *Service) explainDirect(err error) *Error {
 	switch {
 	case errors.Is(err, inplace.ErrCutShort):
 		return &Error{CoflowClosed, err.Error()}
-	case strings.HasSuffix(err.Error(), "unread on "+s.node.Self.Name):
+	case errors.Is(err, inplace.ErrUnread):
 		return &Error{ClientFailed, err.Error()}
 	case errors.Is(err, inplace.ErrBroken):
 		return &Error{TargetFailed, err.Error()}
