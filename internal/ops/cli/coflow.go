@@ -202,18 +202,6 @@ It exits 1 if the coflow is cancelled, fails or is unverified. After a seal with
 	})
 }
 
-func newCancelCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "cancel COFLOW",
-		Short: "End a coflow and its flows",
-		Long:  "Cancel ends a coflow, given by ID or name. One that has already ended stays as it is. An administrator may cancel any tenant's.",
-	}
-	reason := cmd.Flags().String("reason", "", "what those who wait for it are told")
-	return coflowCommand(cmd, defaultTimeout, showSummary, func(ctx context.Context, c *client.Client, id client.ID) (client.Coflow, error) {
-		return c.Cancel(ctx, id, *reason)
-	})
-}
-
 func newUrgencyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "urgency COFLOW",
