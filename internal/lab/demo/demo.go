@@ -62,11 +62,12 @@ A giant shuffle fills every port for %v. Meanwhile %d small ones arrive, each of
 The scheduler is told no sizes. Each bar is the median time of the small shuffles that finished in that second.
 `, w.Hosts, w.Link/coflow.Mbps, length, len(w.Coflows)-1, report.MS(w.Unit()))
 
-	fair, err := playUnder(ctx, out, w, length, coflow.Fair, "Fair sharing: every flow gets an equal part, as under TCP")
+	var msPerCell float64
+	fair, err := playUnder(ctx, &chart{out: out, msPerCell: &msPerCell}, w, length, coflow.Fair, "Fair sharing: every flow gets an equal part, as under TCP")
 	if err != nil {
 		return err
 	}
-	ours, err := playUnder(ctx, out, w, length, coflow.Default, "Shufflefair: whichever shuffle has sent least goes first")
+	ours, err := playUnder(ctx, &chart{out: out, msPerCell: &msPerCell}, w, length, coflow.Default, "Shufflefair: whichever shuffle has sent least goes first")
 	if err != nil {
 		return err
 	}
@@ -74,15 +75,14 @@ The scheduler is told no sizes. Each bar is the median time of the small shuffle
 }
 
 // playUnder plays the workload under one policy, and prints its chart.
-func playUnder(ctx context.Context, out io.Writer, w *workload.Workload, length time.Duration, policy coflow.Policy, title string) (*runbench.Result, error) {
-	fmt.Fprintf(out, "\n%s\n", title)
+func playUnder(ctx context.Context, c *chart, w *workload.Workload, length time.Duration, policy coflow.Policy, title string) (*runbench.Result, error) {
+	fmt.Fprintf(c.out, "\n%s\n", title)
 	dir, err := os.MkdirTemp("", "shufflefair-record-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	settings := coflow.DefaultSettings()
-	c := &chart{out: out}
 	settings.Policy = policy
 	settings.Scale = scale
 	result, err := runbench.Run(ctx,
@@ -96,7 +96,10 @@ func playUnder(ctx context.Context, out io.Writer, w *workload.Workload, length 
 
 // A chart prints a bar for each second: the median completion time of the small coflows that finished in it.
 type chart struct {
-	out     io.Writer
+	out io.Writer
+	// msPerCell is the scale of both charts. The first bar sets it, since a slow machine would otherwise fill every bar of both.
+	msPerCell *float64
+
 	mu      sync.Mutex
 	seconds time.Duration
 	times   []float64
@@ -122,7 +125,7 @@ func (c *chart) announce(s cluster.Injection) {
 }
 
 func (c *chart) advance(elapsed time.Duration, _ load.Progress) {
-	const msPerCell, cells = 3, 54
+	const cells = 54
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if elapsed < c.seconds+time.Second || len(c.times) == 0 {
@@ -130,7 +133,10 @@ func (c *chart) advance(elapsed time.Duration, _ load.Progress) {
 	}
 	c.seconds = elapsed.Truncate(time.Second)
 	median := report.Summarize(c.times).P50
-	bar := strings.Repeat("█", min(1+int(median/msPerCell), cells))
+	if *c.msPerCell == 0 {
+		*c.msPerCell = max(3, 2*median/cells)
+	}
+	bar := strings.Repeat("█", min(1+int(median / *c.msPerCell), cells))
 	fmt.Fprintln(c.out, strings.Join(append([]string{fmt.Sprintf("%5v  %s %s", c.seconds, bar, report.Duration(median))}, c.notes...), "  "))
 	c.times = nil
 	c.notes = nil
@@ -144,7 +150,7 @@ func conclude(out io.Writer, fair, ours *runbench.Result) error {
 		fmt.Fprintf(t, "%s\t%s\t%s\n", name, of(fair), of(ours))
 	}
 	row("small shuffles, median", func(r *runbench.Result) string { return report.Duration(r.Classes["small"].CCT.P50) })
-	row("  the slowest, while there was no leader", func(r *runbench.Result) string { return report.Duration(r.Classes["small"].CCT.P99) })
+	row("  the slowest 1%", func(r *runbench.Result) string { return report.Duration(r.Classes["small"].CCT.P99) })
 	row("the giant", func(r *runbench.Result) string { return report.Figure(r.Classes["giant"].CCT.P50/1e3) + " s" })
 	row("unfinished", func(r *runbench.Result) string { return strconv.Itoa(r.Unfinished) })
 	row("bytes checked by their receivers", func(r *runbench.Result) string { return r.Verified.Rounded() })
