@@ -241,6 +241,18 @@ func TestOnlyACallerThatAsksStartsWithoutTheLeader(t *testing.T) {
 	must(cf.Durable(b.ctx))
 }
 
+func TestABlocksOptionsReachItsRegistration(t *testing.T) {
+	b := newTestbed(t)
+	job := must(client.New(client.Config{
+		Coordinators: b.Config.APIAddresses(), Token: b.Secrets.TenantTokens[cluster.DefaultTenant], CA: b.Secrets.Authority.PEM(), Agent: b.Socket(0),
+	}))
+	defer job.Close()
+	cf := must(job.Coflow(b.ctx, "tonight", func(*client.Scope) error { return nil }, client.RunOf("nightly"), client.WithUrgency(client.Background)))
+	if cf.Job != "nightly" || cf.Urgency != client.Background {
+		t.Errorf("the coflow is of the job %q, with the urgency %q", cf.Job, cf.Urgency)
+	}
+}
+
 func TestAJobOutlastsItsHome(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.KillAgent, fault.PauseAgent, fault.WipeAgent, fault.RewindAgent} {
 		t.Run(string(kind), func(t *testing.T) {
