@@ -14,7 +14,6 @@ type Counts struct {
 	DialsFailed                uint64
 	BadFrames                  uint64 // each made its flow or its link start again
 	PeersRefused               uint64 // for their certificate or their version
-	ClientsRefused             uint64 // for breaking the protocol, or being one too many
 	FlowsRefused               uint64
 	FlowsDone, FlowsFailed     [2]uint64 // by side
 	WindowsReclaimed           uint64    // to make room for flows that were being served
@@ -37,7 +36,6 @@ type Stats struct {
 	TurnedAway   uint64       // connections, frames and tickets that were refused
 	Reserved     coflow.Bytes // of memory, for bytes that wait to be sent
 	Drained      bool
-	Leader       string // the address of the coordinator that it follows, if any
 	Coordinators int    // to which it is connected
 	InPlaceFault string // See InPlace.
 }
@@ -53,7 +51,6 @@ func (a *Agent) Stats() Stats {
 		TurnedAway:   a.peerLimiter.Refused() + a.limits.anonymous.Refused(),
 		Reserved:     a.windows.reserved,
 		Drained:      a.directory.Host(a.Host()).Drained,
-		Leader:       a.control.Leader(),
 		Coordinators: a.control.Connected(),
 		InPlaceFault: a.inPlaceFault(),
 	}

@@ -53,12 +53,6 @@ func (s FlowSet) Has(id FlowID) bool {
 	return i < len(s) && s[i].First <= id
 }
 
-// Covers reports whether all of a range is in the set.
-func (s FlowSet) Covers(r FlowRange) bool {
-	i := sort.Search(len(s), func(i int) bool { return s[i].End >= r.End })
-	return i < len(s) && s[i].First <= r.First
-}
-
 // Add puts id into the set.
 func (s *FlowSet) Add(id FlowID) { s.AddRange(FlowRange{id, id + 1}) }
 

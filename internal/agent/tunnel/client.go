@@ -20,12 +20,11 @@ import (
 
 // A Tunnel is an entrance, as the program that asked for it sees it.
 type Tunnel struct {
-	Address  string // to connect to
-	Entrance string // the name of its host
-	request  net.Conn
-	body     io.Closer
-	events   *json.Decoder
-	lingers  bool
+	Address string // to connect to
+	request net.Conn
+	body    io.Closer
+	events  *json.Decoder
+	lingers bool
 }
 
 func (c Caller) client() *http.Client {
@@ -85,7 +84,6 @@ func (c Caller) Open(ctx context.Context, r Request) (*Tunnel, error) {
 	first, err := t.Next()
 	if err == nil && first.Kind == Listening {
 		t.Address = net.JoinHostPort(first.Host, strconv.Itoa(first.Port))
-		t.Entrance = first.Entrance
 		return t, nil
 	}
 	t.Close()

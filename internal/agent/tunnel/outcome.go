@@ -11,17 +11,17 @@ import (
 // A connection ends clean if both of its flows were acknowledged. One that a program has broken has lost bytes. This file
 // decides the rest: where an agent or a link has failed, bytes are lost only if this end can see that, and otherwise in doubt.
 
-// A progress is how many bytes a program has certainly read, and how many it has written.
+// A progress is how many bytes a program has written, and whether it has left any unread.
 type progress struct {
-	read, written uint64
-	unread        bool // More are known to wait for it, or it has reset the connection before it was seen to read them.
+	written uint64
+	unread  bool // Some are known to wait for it, or it has reset the connection before it was seen to read them.
 }
 
 func (s *socket) progress() progress {
 	hidden := s.noteTaken()
 	own, _ := stateOf(s.conn)
 	read := s.taken.Load()
-	return progress{read: read, written: s.writtenSoFar(), unread: (hidden == nil || own.reset) && read < s.written.Load()}
+	return progress{written: s.writtenSoFar(), unread: (hidden == nil || own.reset) && read < s.written.Load()}
 }
 
 // isCutOff reports whether an error says only that the connection's other agent is out of reach, has stopped or is late.

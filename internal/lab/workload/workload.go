@@ -133,15 +133,6 @@ func (c *Coflow) FirstWave() (senders, receivers []coflow.Host) {
 	return slices.Compact(senders), slices.Compact(receivers)
 }
 
-// Senders lists the hosts that send in any wave.
-func (c *Coflow) Senders() (senders []coflow.Host) {
-	for _, f := range c.Flows {
-		senders = append(senders, f.Src)
-	}
-	slices.Sort(senders)
-	return slices.Compact(senders)
-}
-
 // Ideal is the completion time that physics allows the coflow alone on hosts' ports of the given rate.
 func (c *Coflow) Ideal(link coflow.Rate) (ideal time.Duration) {
 	// Going backwards, a port's sum is the bytes that open at or after the flow in hand.

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -46,11 +45,8 @@ func (b *batch) deliver() {
 	}
 	s := b.server
 	s.routes.note(b.reports, b.via)
-	s.reportBytes.Add(uint64(b.bytes))
 	s.reports.Add(uint64(len(b.reports)))
-	began := time.Now()
 	s.config.OnReports(b.reports)
-	s.busy.Add(uint64(time.Since(began)))
 	b.reports = b.reports[:0]
 	b.bytes = 0
 }

@@ -54,12 +54,11 @@ type ServerConfig struct {
 
 // Stats are a server's counters. All but Agents count from the server's start.
 type Stats struct {
-	Agents               int // hosts that are connected now
-	Reports, ReportBytes uint64
-	Leases               uint64
-	LeasesDropped        uint64        // displaced by a newer lease, or for a host that was not connected
-	Refused              uint64        // connections that failed to prove a host, or broke the protocol
-	Busy                 time.Duration // spent in OnReports
+	Agents        int // hosts that are connected now
+	Reports       uint64
+	Leases        uint64
+	LeasesDropped uint64 // displaced by a newer lease, or for a host that was not connected
+	Refused       uint64 // connections that failed to prove a host, or broke the protocol
 }
 
 // A Server is a coordinator's end of the control connections. It tells agents that it follows, until Lead is called.
@@ -92,7 +91,7 @@ type Server struct {
 	listedAt wire.SetupVersion              // likewise
 	recent   []wholeDirectory               // the last keptDirectories, the newest last
 
-	reports, reportBytes, leases, leasesDropped, busy atomic.Uint64
+	reports, leases, leasesDropped atomic.Uint64
 }
 
 // NewServer returns a server that does nothing until Serve.
@@ -242,9 +241,8 @@ func (s *Server) Stats() Stats {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return Stats{
-		Agents: len(s.agents), Reports: s.reports.Load(), ReportBytes: s.reportBytes.Load(),
+		Agents: len(s.agents), Reports: s.reports.Load(),
 		Leases: s.leases.Load(), LeasesDropped: s.leasesDropped.Load(), Refused: s.limiter.Refused(),
-		Busy: time.Duration(s.busy.Load()),
 	}
 }
 

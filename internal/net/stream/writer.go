@@ -71,13 +71,6 @@ func (s *Session) Send(ctx context.Context, flow Flow, to, header string) (*Writ
 	return w, nil
 }
 
-// HasMetReader reports whether the flow has had a reader. No byte leaves the host before that.
-func (w *Writer) HasMetReader() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.reader != 0
-}
-
 func (w *Writer) opening() wire.Local {
 	m := w.flow.request(wire.OpSend)
 	m.Peer = w.to

@@ -4,10 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"sync"
-	"time"
 )
 
 // Name tells the clock that Now reads from those of other machines, boots and time namespaces. Where the system does not
@@ -17,19 +15,7 @@ var Name = sync.OnceValue(func() uint64 {
 	if len(boot) == 0 {
 		boot = []byte(rand.Text())
 	}
-	sum := sha256.Sum256(append(boot, offsets()...))
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // A kernel with no time namespaces has none.
+	sum := sha256.Sum256(append(boot, offsets...))
 	return binary.BigEndian.Uint64(sum[:])
 })
-
-// Offset is how far this process's time namespace puts Now ahead of the machine's own monotonic clock.
-var Offset = sync.OnceValue(func() time.Duration {
-	var seconds, nanoseconds time.Duration
-	_, _ = fmt.Sscanf(string(offsets()), "monotonic %d %d", &seconds, &nanoseconds)
-	return seconds*time.Second + nanoseconds
-})
-
-// offsets is empty on a kernel that has no time namespaces.
-func offsets() []byte {
-	text, _ := os.ReadFile("/proc/self/timens_offsets")
-	return text
-}
