@@ -8,10 +8,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// Of three members, let one be absent. If another then crashes, the third cannot vouch for it: those two might have made a majority
-// without it. So once a member has been absent for a while, each of the other two pledges to ignore it. While that holds, every
-// majority of the one who pledged includes the holder of the pledge, whose log and term are therefore a horizon for its next run.
-// As soon as the absent member is heard, both withdraw.
+// A member that restarts may have an old disk, so it must first learn from the others how far it can have come (guard.go). Of three
+// members, let one be absent and another crash. The third cannot tell it that, since those two might have committed entries alone.
+//
+// So once a member has been absent for a while, each of the other two pledges to the other, the pledge's holder, to ignore it. From
+// then on the member that pledged can vote and commit only together with the holder. The holder's log and term therefore bound
+// all that it has done, which is what its next run needs to know. As soon as the absent member is heard, both withdraw.
 //
 // Invariant: while a holder would repeat a pledge, no run of the member that gave it acts on the absent member's messages of Raft.
 //

@@ -12,10 +12,14 @@
 // Package clamp is the kernel's half. While an agent is down, the kernel keeps its claims and lets its
 // connections run at the floor, so a restart breaks nothing.
 //
+// The host on which a claim was made is its judge: it decides how the claim has ended, and tells the leader and the program.
+// A slot is the kernel's state of one connection, and a note is what the kernel keeps of a claim for the next agent.
+//
 //	claim.go, accept.go, restore.go    a claim's life on its own host, on the other, and across a restart
 //	early.go, label.go                 a claim that is answered before the other host has it
 //	reservation.go                     a claim that comes before its connection
 //	header.go                          what a flow tells the other host of its claim
+//	refusals.go                        how a host says why it will not have a claim
 //	doubts.go                          ends that lose no written byte, and yet prove nothing
 //	keptslots.go                       released connections that may be claimed again
 //	connection.go                      one socket, and its mode

@@ -9,8 +9,9 @@ import (
 	"github.com/shufflefair/shufflefair/internal/consensus"
 )
 
-// A leader whose disk or application stalls can go on leading, and nothing in the log shows for how long. So each message that
-// keeps it in office says whether it vouches for the log, and each vote repeats the last that the voter has heard.
+// A new leader must know whether the byte counts in the log are current, or it has to withhold them. But a leader whose disk or
+// planner stalls can go on leading, and nothing in the log shows for how long. So each message that keeps a leader in office says
+// whether it vouches that its checkpoints are current, and each vote repeats the last such message that the voter has heard.
 //
 // While a leader keeps its majority, that majority hears it, and the majority that elects the next overlaps that one. So the newest
 // that those voters have heard is from the end of the term. A member that has restarted has forgotten, and does not count.

@@ -126,12 +126,12 @@ func inOrder(records []*Record) []*Record {
 		if order := placeOf(b).compare(placeOf(a)); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(doubts(a), doubts(b)), cmp.Compare(b.Waited, a.Waited), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Stamp, a.Stamp))
+		return cmp.Or(cmp.Compare(timesRemade(a), timesRemade(b)), cmp.Compare(b.Waited, a.Waited), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Stamp, a.Stamp))
 	})
 	return slices.CompactFunc(records, func(a, b *Record) bool { return placeOf(a) == placeOf(b) })
 }
 
-func doubts(r *Record) int {
+func timesRemade(r *Record) int {
 	if r.Recovered {
 		return 1
 	}

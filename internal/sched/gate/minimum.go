@@ -21,7 +21,7 @@ func (g *Gate) reviewMinimums(now coflow.Time) {
 		}
 	}
 	room := g.bucket.rate*mostPromised - g.sliceRate()
-	if g.terms.Floor { // Doubt about a peer may double the slice.
+	if g.terms.Floor { // The flows of peers that seem faulty may take a second slice.
 		room = max(room-g.sliceRate(), 0)
 	}
 	for _, d := range g.departments {
