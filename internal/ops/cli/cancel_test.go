@@ -32,7 +32,8 @@ func TestCancelEndsOnlyTheCoflowsUnderAPrefix(t *testing.T) {
 		for _, cf := range answer.Coflows {
 			got = append(got, cf.Tenant+" "+cf.Name+" "+cf.State.String())
 		}
-		if slices.Sort(got); err != nil || !slices.Equal(got, want) {
+		slices.Sort(got)
+		if err != nil || !slices.Equal(got, want) {
 			t.Fatalf("%q gave %q (%v), want %q", line, got, err, want)
 		}
 	}
