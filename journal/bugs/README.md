@@ -284,6 +284,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A repeated segment passed a full window](in-place/a-repeated-segment-passed-a-full-window.md)
 - 2027-01-10 [T360: Signals and dials kept the network full](in-place/signals-kept-the-network-full.md)
 - 2027-01-10 [A new backlog's first bytes and probes filled a marked queue](in-place/first-probes-were-marked.md)
+- 2027-01-10 [A long host name cut the cause off a refusal](in-place/a-long-name-cut-a-refusals-cause-off.md)
 
 ## Clients and commands
 

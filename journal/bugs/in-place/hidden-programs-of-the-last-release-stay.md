@@ -10,4 +10,4 @@
 
 **Open;** no fix was built. Telling them from another tool's programs takes `CAP_SYS_ADMIN`, as does detaching them.
 
-**Test.** `TestHiddenProgramsThatTakeNoNoticeHoldNothingBack` is expected to fail. Its programs only stand in for those of 0.3.0.
+**Test.** `TestHiddenProgramsThatTakeNoNoticeHoldNothingBack` is expected to fail. Its programs only stand in for those of 0.3.0. That test has since been removed, and no other shows the bug.
