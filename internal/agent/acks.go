@@ -53,6 +53,7 @@ type acksWriter struct {
 	writing    bool             // An append is in progress.
 	appendTime time.Duration    // a moving mean
 	wokenAt    coflow.Time
+	savedUpTo  coflow.Time // The file has the watermarks that rose before this time.
 
 	// These count the appends of watermarks. The agent's lock guards them.
 	marksAppended, marksSynced uint64
@@ -256,6 +257,7 @@ func (f *acksWriter) appendNews() {
 	}
 	f.payload.beginAppend()
 	f.writing = true
+	takenAt := clock.Now()
 	f.loop.mu.Unlock()
 
 	f.records = f.owner.Encode(f.records[:0], acks.Contents{Acks: news, Marks: f.watermarks, Use: use})
@@ -265,7 +267,7 @@ func (f *acksWriter) appendNews() {
 	}
 
 	f.loop.lock()
-	f.writing = false
+	f.writing, f.savedUpTo = false, takenAt
 	f.successes.appended = f.successes.taken
 	if len(f.watermarks) > 0 || use.Version != 0 {
 		f.marksAppended++

@@ -91,6 +91,11 @@ func (l *Locked) Linked(peer coflow.Host) bool {
 	return l.links.get(coflow.Egress, peer).isUp() || l.links.get(coflow.Ingress, peer).isUp()
 }
 
+// HasSavedCounts reports whether the next agent would have the watermarks that have risen up to some time.
+func (l *Locked) HasSavedCounts(upTo coflow.Time) bool {
+	return upTo < l.acks.savedUpTo || !l.acks.writing && !l.acks.hasUnsaved()
+}
+
 // Tenant finds a tenant by its name.
 func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	i := slices.IndexFunc(l.directory.Tenants, func(t wire.TenantEntry) bool { return t.Name == name })

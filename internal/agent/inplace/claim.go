@@ -82,7 +82,6 @@ type claimProgress struct {
 	CutShort    string        `json:",omitempty"` // This says why the program may have meant to write more.
 
 	Inbound *inboundOrigin `json:",omitempty"` // Only a claim that has a part needs this.
-	IsWhole bool           `json:",omitempty"` // See noteClose.
 }
 
 // A claim is one coflow's use of a connection. It is current until it is released or replaced, or the socket ends. It is
@@ -114,6 +113,7 @@ type claim struct {
 	busiest     coflow.Bytes // This is the most that its flows have had in their lane.Terms.
 
 	part claimedPart
+	told [2]toldMark // The index is a coflow.Side.
 
 	noteKey uint32 // The kernel keeps the claim under this key. It is 0 if the kernel does not.
 	// awaitsInbound is true until the program has read the other host's bytes, or the claim is aborted.
@@ -413,7 +413,6 @@ func (cl *claim) close() {
 	if cl.sender != nil {
 		cl.sender.drain()
 	}
-	cl.noteClose()
 	if !cl.isJudged() && !cl.awaitsBill() { // No later agent has to wait for these bytes.
 		cl.unsave()
 		return
@@ -464,8 +463,7 @@ func (cl *claim) abort(why error) {
 	c := cl.conn
 	c.hadAbort = true
 	c.notePeersFate(why)
-	cl.part.isAborted = true
-	cl.noteJudgesWord(false, why)
+	cl.noteAbort(why)
 	if cl.Ours && !cl.Established && !cl.isUnclaimed() {
 		cl.noteRefusal(why)
 	}
@@ -491,6 +489,7 @@ func (cl *claim) abort(why error) {
 		c.inject(advertiseReceiveWindow) // If the other host has lost its socket, it answers this ACK with a reset.
 	}
 	cl.close()
+	cl.endPartIfAborted()
 	cl.answer(why)
 	cl.awaitsInbound = false
 	if cl.sender != nil {
@@ -506,6 +505,7 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 	if cl.receiver != nil {
 		cl.receiver.confirm(st)
 	}
+	cl.followPart()
 	if !cl.closed || cl.receiver != nil || cl.awaitsInbound {
 		return false
 	}
@@ -514,13 +514,16 @@ func (cl *claim) finishIfDone(st clamp.State) bool {
 		return false
 	}
 	s := cl.conn.service
+	s.locked.Core().Connections.End(s.locked.Now(), cl.counted)
+	if cl.awaitsRestOfPart(st) {
+		return false
+	}
 	cl.answer(ErrBroken)
 	cl.failure = cmp.Or(cl.failure, cl.doubted)
 	close(cl.over)
 	cl.unsave()
 	s.unindex(cl)
 	s.claims[cl.ticket.Tenant]--
-	s.locked.Core().Connections.End(s.locked.Now(), cl.counted)
 	cl.stopHolding()
 	return true
 }

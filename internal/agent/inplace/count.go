@@ -34,7 +34,7 @@ func (c *connection) nextRuler(t claimTerms) ruler {
 		start = clamp.Earlier(start, written)
 	}
 	for _, cl := range c.claims {
-		if cl.sender != nil && cl.closed && cl.Size > 0 { // An empty one may have begun beyond the label.
+		if (cl.sender != nil || cl.hasPart() && cl.hasTakenHold()) && cl.closed && cl.Size > 0 { // An empty one may have begun beyond the label.
 			start = start.Plus(int(max(cl.Size-cl.sentOffset(start, st), 0)))
 		}
 	}
@@ -47,12 +47,17 @@ func (s *sender) mark(st clamp.State, final bool) {
 	if !cl.mayCount() {
 		return
 	}
-	sent := s.sent(st)
-	cl.part.outboundSent = max(cl.part.outboundSent, sent)
-	if cl.Mark != 0 && (sent > s.marked || final) {
-		s.marked = max(s.marked, sent)
-		locked := cl.conn.service.locked
-		locked.Core().Counts.SentInPlace(locked.Now(), cl.ticket, cl.Mark, cl.Peer, s.marked, final)
+	cl.count(coflow.Egress, cl.Mark, s.sent(st), final && !(cl.part.isAborted && cl.isOnBill())) // The judge may count more: see parts.go.
+}
+
+// count raises one of the claim's watermarks, if it has that.
+func (cl *claim) count(side coflow.Side, number coflow.FlowID, bytes coflow.Bytes, final bool) {
+	if m := &cl.told[side]; bytes > m.Bytes || final {
+		*m = toldMark{number, cl.Peer, max(m.Bytes, bytes), final}
+		if side == coflow.Ingress {
+			m.To = cl.conn.service.node.Self.Number
+		}
+		cl.conn.service.tell(cl.ticket, *m)
 	}
 }
 
@@ -78,9 +83,13 @@ func (r *receiver) mark(st clamp.State) {
 		own = max(own, r.ruler.offset(st.Read, st.ReceivedTotal))
 	}
 	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
-	if cl := r.claim; r.markNumber != 0 && arrived > cl.arrived && (cl.Promised || cl.mayCount()) {
-		cl.conn.service.locked.Core().Counts.ArrivedInPlace(r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
+	if cl := r.claim; cl.isJudged() && arrived > cl.arrived && (cl.Promised || cl.mayCount()) {
+		s := cl.conn.service
+		s.locked.Core().Counts.ArrivedInPlace(s.locked.Now(), r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
 		cl.arrived = arrived
+		if m := &cl.told[coflow.Ingress]; arrived > m.Bytes {
+			*m = toldMark{Number: r.markNumber, To: s.node.Self.Number, Bytes: arrived}
+		}
 	}
 }
 

@@ -7,6 +7,6 @@ import (
 )
 
 func TestFormatsArePinned(t *testing.T) {
-	compattest.PinJSON(t, "note", compattest.Filled[savedClaim]())
+	compattest.PinJSON(t, "note", compattest.Filled[savedClaim](), "IsWhole")
 	compattest.Pin(t, "header", compattest.Filled[header](), header.encode, decodeHeader)
 }

@@ -28,6 +28,7 @@
 //	sender.go, receiver.go             a claim's two flows
 //	inject.go, recovery.go             the packets that make TCP notice a grant, or a path that has healed
 //	count.go                           where a claim's bytes lie in the connection, and how they are counted
+//	lastcounts.go                      the counts of claims that have just ended
 //	floor.go, knock.go                 what an agent does while the other one is absent
 //	unclaimed.go                       connections that nobody claims
 //	bill.go, parts.go                  the usage of those, and which bytes a coflow counts instead
@@ -106,6 +107,7 @@ type Service struct {
 	claims       map[coflow.Tenant]int
 	claimsAdded  atomic.Uint64 // It may be read without the lock.
 	lossNotes    map[coflow.ID]uint32
+	countNotes   []countNote         // The oldest is first.
 	cutOff       map[claimName]error // These claims' pods went while no agent ran, so no flow could tell their peers.
 	reservations map[clamp.Tuple]*Reservation
 	unclaimedState
@@ -330,7 +332,7 @@ func (s *Service) Run(ctx context.Context) {
 		idle := false
 		s.agent.WithLock(func() {
 			s.sweep()
-			idle = len(s.byNumber) == 0 && s.kept.isEmpty() && !intercepts && s.external == nil
+			idle = len(s.byNumber)+len(s.countNotes) == 0 && s.kept.isEmpty() && !intercepts && s.external == nil
 		})
 		if idle {
 			select {

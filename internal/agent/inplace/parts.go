@@ -2,11 +2,12 @@ package inplace
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -14,29 +15,33 @@ import (
 // only the claim's judge bills. It cannot always ask the other host what that has counted, so it decides, and the other follows:
 //
 //   - A claim that never takes hold has no part. Neither host counts a byte of it.
-//   - The other host counts only once the judge has accepted its flow. The judge has then saved where its bytes begin.
-//   - If that flow never ends, the claim has all that has arrived when the judge gives it up, and the judge counts that itself.
-//   - An agent that has been away may have missed that, and counts again only once the judge has accepted a flow anew.
+//   - The other host counts only within longAbsence of a sign that the judge has its flow. The judge has then saved where its bytes begin.
+//   - An abort takes a claim's flows, and not its bytes. The judge keeps the claim until all have passed that the other host may count:
+//     those before its next claim, or else all that come until it has long ceased to count. The judge counts them itself.
 //
-// The agent's lock guards all of this. See journal/bugs/counts/an-unanswered-claim-left-bytes-unbilled.md.
+// The agent's lock guards all of this. See journal/bugs/counts/an-unanswered-claim-left-bytes-unbilled.md and
+// journal/bugs/counts/an-aborted-claim-had-two-ends.md.
 
-// longAbsence is far less than a judge waits for an absent agent.
-const longAbsence = 10 * time.Second
+const (
+	// longAbsence is far less than a judge waits for an absent agent.
+	longAbsence = 10 * time.Second
+	// partPatience also allows for the time that the other host takes to find its link broken.
+	partPatience = 3 * longAbsence
+)
 
 // A claimedPart is the part of a connection's bytes that one of its programs' claims has had. Those are its coflow's to count.
 type claimedPart struct {
-	inboundEnd   coflow.Bytes // It is unlimited until the other host has said where the claim's bytes end.
-	outboundSent coflow.Bytes // This host has counted so many that it has sent.
-	isAborted    bool
-	isSettled    bool
-	isRestored   bool        // The claim began under an earlier agent.
-	acceptedAt   coflow.Time // On the other host, the judge was last known to have the claim then.
+	inboundEnd coflow.Bytes // It is unlimited until the other host has said where the claim's bytes end.
+	isAborted  bool
+	isSettled  bool
+	acceptedAt coflow.Time // The judge was last known to have the other host's flow then.
 }
 
 // An inboundOrigin says where the bytes begin that come to a claim's judge, and which mark counts them.
 type inboundOrigin struct {
 	Ruler ruler
 	Mark  coflow.FlowID
+	Next  *coflow.Bytes `json:",omitempty"` // A later claim's bytes begin at this offset.
 }
 
 // isOnBill reports whether the host that opened the claim's connection bills all its bytes that no coflow counts.
@@ -50,17 +55,18 @@ func (cl *claim) isOnBill() bool {
 // mayCount reports whether this host may add the claim's bytes to its coflow's count now. A watermark makes up for the wait.
 func (cl *claim) mayCount() bool {
 	switch {
-	case !cl.isOnBill() || cl.IsWhole:
+	case !cl.isOnBill():
 		return true
 	case cl.Ours:
 		return cl.hasTakenHold()
 	}
-	if s := cl.sender; s != nil && s.flow != nil {
-		cl.part.acceptedAt = max(cl.part.acceptedAt, s.flow.out.ResumedAt)
+	s, now := cl.conn.service, clock.Now() // A count may come before the next heartbeat, even in a step that a pause has split.
+	if sender := cl.sender; sender != nil && sender.flow != nil && now <= s.renewedAt+longAbsence {
+		if out := sender.flow.out; out.IsResumed() && out.ResumedAt > s.returnedAt { // An agent that has been away finds its links as it left them.
+			cl.part.acceptedAt = max(cl.part.acceptedAt, now)
+		}
 	}
-	s := cl.conn.service
-	hasJustReturned := clock.Now() > s.renewedAt+longAbsence // A count may come before the next heartbeat, even in a step that the pause has split.
-	return cl.part.acceptedAt == coflow.Never || cl.part.acceptedAt > s.returnedAt && !hasJustReturned
+	return cl.part.acceptedAt != 0 && now-cl.part.acceptedAt < longAbsence
 }
 
 // noteJudgesWord takes the reason for which a claim or its outbound flow has ended. A judge that has lost its notes has lost its
@@ -71,21 +77,79 @@ func (cl *claim) noteJudgesWord(delivered bool, why error) {
 	}
 }
 
-// noteClose follows a close that is no abort. The judge gives up no claim so young, or one that it has accepted, without taking
-// these bytes off its bill. So this host counts them whatever it hears next: the judge may die before it has saved its own count.
-func (cl *claim) noteClose() {
-	s := cl.conn.service
-	isYoung := !cl.part.isRestored && s.locked.Now() < cl.beganAt+longAbsence && (s.returnedAt == 0 || cl.beganAt > s.returnedAt+longAbsence)
-	cl.IsWhole = !cl.Ours && cl.isJudged() && !cl.part.isAborted && cl.isOnBill() && (cl.Promised && isYoung || cl.mayCount())
-}
-
 // noteOrigin follows the header of an inbound flow. It reports whether the claim's note must have that.
 func (cl *claim) noteOrigin(h header) (isNew bool) {
 	isNew = cl.hasPart() && cl.Inbound == nil
 	if isNew {
-		cl.Inbound = &inboundOrigin{h.Ruler, h.Mark}
+		cl.Inbound = &inboundOrigin{Ruler: h.Ruler, Mark: h.Mark}
 	}
 	return isNew
+}
+
+// noteEndsOfParts follows the header of an inbound flow. Those of two claims may come in either order.
+func (c *connection) noteEndsOfParts() {
+	for _, cl := range c.claims {
+		for _, later := range c.claims {
+			if in, r := cl.Inbound, later.receiver; cl.Serial < later.Serial && in != nil && r != nil {
+				if next := in.Ruler.offset(r.ruler.Start, r.ruler.Before); in.Next == nil || next < *in.Next {
+					in.Next = &next
+					cl.endPartIfAborted()
+				}
+			}
+		}
+	}
+}
+
+// endPartIfAborted stands in for the end that the claim's inbound flow will never tell.
+func (cl *claim) endPartIfAborted() {
+	if cl.part.isAborted && cl.saveEndOfPart() {
+		cl.part.inboundEnd = min(cl.part.inboundEnd, *cl.Inbound.Next)
+	}
+}
+
+// saveEndOfPart reports whether a later claim has shown one.
+func (cl *claim) saveEndOfPart() (isKnown bool) {
+	isKnown = cl.Inbound != nil && cl.Inbound.Next != nil && cl.hasPart()
+	if isKnown && cl.noteKey != 0 {
+		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+	}
+	return isKnown
+}
+
+// followPart has the judge stand in for the other host, which ceases to count while it has no flow here.
+func (cl *claim) followPart() {
+	switch {
+	case cl.Inbound == nil || !cl.hasPart():
+	case cl.receiver != nil && cl.receiver.in.IsLinked():
+		cl.part.acceptedAt = cl.conn.service.locked.Now()
+	case cl.receiver == nil && !cl.closed:
+		cl.count(coflow.Ingress, cl.Inbound.Mark, cl.inboundPart(cl.conn.State()), false)
+	}
+}
+
+// noteAbort comes before the claim's flows are dropped.
+func (cl *claim) noteAbort(why error) {
+	locked := cl.conn.service.locked
+	cl.part.isAborted = true
+	cl.noteJudgesWord(false, why)
+	cl.followPart()
+	if errors.Is(why, host.ErrPeerLost) && cl.hasTakenHold() {
+		locked.Core().Counts.MayBeUnnamed(locked.Now(), cl.ticket)
+	}
+	if cl.part.isSettled && cl.noteKey != 0 { // The last agent died between the bill and the note with its counts.
+		locked.Core().Book().NoteLoss()
+	}
+}
+
+// awaitsRestOfPart reports whether an aborted claim has bytes yet to pass, which the other host may have counted or may still.
+func (cl *claim) awaitsRestOfPart(st clamp.State) bool {
+	c := cl.conn
+	goesOn := !st.Has(clamp.Gone) && !c.isHalfOpen && c.interception != notIntercepted
+	if !cl.hasPart() || !cl.hasTakenHold() || !goesOn || c.service.locked.Now() > max(cl.beganAt, cl.part.acceptedAt)+partPatience {
+		return false
+	}
+	mayEndSooner := func(later *claim) bool { return later.Serial > cl.Serial && later.hasPart() && later.Inbound == nil }
+	return cl.outboundPart(st) < cl.Size || cl.Inbound != nil && (cl.inboundPart(st) < cl.part.inboundEnd || slices.ContainsFunc(c.claims, mayEndSooner))
 }
 
 // hasPart reports whether the claim has bytes that its connection's bill must leave out, and has not settled.
@@ -97,6 +161,11 @@ func (cl *claim) hasPart() bool {
 func (cl *claim) measurePart() (part coflow.Bytes, known bool) {
 	st := cl.conn.State()
 	return cl.acknowledged(st) + cl.inboundPart(st), cl.Inbound != nil
+}
+
+// outboundPart is for a closed claim.
+func (cl *claim) outboundPart(st clamp.State) coflow.Bytes {
+	return max(min(cl.sentOffset(clamp.Earlier(st.Sent, st.Written), st), cl.Size), 0)
 }
 
 func (cl *claim) inboundPart(st clamp.State) coflow.Bytes {
@@ -112,11 +181,24 @@ func (cl *claim) inboundPart(st clamp.State) coflow.Bytes {
 // settlePart takes the claim's bytes off the bill for good.
 func (cl *claim) settlePart() {
 	c, b := cl.conn, cl.conn.Bill()
-	inbound := cl.inboundPart(c.State())
-	if locked := c.service.locked; cl.part.inboundEnd == lane.Unlimited && inbound > cl.arrived && cl.Inbound.Mark != 0 {
-		locked.Core().Counts.SentInPlace(locked.Now(), cl.ticket, cl.Inbound.Mark, c.service.node.Self.Number, inbound, false)
+	st, told := c.State(), cl.told
+	inbound := cl.inboundPart(st)
+	if cl.part.isAborted && cl.hasTakenHold() {
+		cl.count(coflow.Egress, cl.Mark, cl.outboundPart(st), true)
+	}
+	if cl.Inbound != nil {
+		cl.count(coflow.Ingress, cl.Inbound.Mark, inbound, false)
+	}
+	outbound := cl.told[coflow.Egress].Bytes
+	if outbound > told[coflow.Egress].Bytes || inbound > cl.arrived {
+		c.service.locked.Core().Counts.MayBeUnnamed(c.service.locked.Now(), cl.ticket)
 	}
 	isUnknown := cl.Established && cl.Inbound == nil // Its note is an older release's.
-	c.setBill(clamp.Bill{Settled: b.Settled + cl.part.outboundSent + inbound, LastClaim: cl.Serial, InDoubt: b.InDoubt || isUnknown})
+	c.setBill(clamp.Bill{Settled: b.Settled + outbound + inbound, LastClaim: cl.Serial, InDoubt: b.InDoubt || isUnknown})
 	cl.part.isSettled = true
+	for _, earlier := range c.claims { // The next agent will not hear where this one began.
+		if earlier.Serial < cl.Serial {
+			earlier.saveEndOfPart()
+		}
+	}
 }

@@ -68,6 +68,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	if cl.arrived == 0 && r.from > 0 {
 		cl.countedFrom = r.from
 		r.in.BeganElsewhere()
+		s.locked.Core().Counts.MayBeUnnamed(s.locked.Now(), cl.ticket)
 	}
 	r.Announced()
 	if h.Crowded {
@@ -78,6 +79,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
 	mustSave := cl.refusal == nil && cl.noteOrigin(h)
+	cl.conn.noteEndsOfParts()
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.request != nil { // Until now a reboot could lose nothing of the claim's.
@@ -184,6 +186,9 @@ func (r *receiver) confirm(st clamp.State) {
 	default:
 		cl.awaitsInbound = false
 		cl.receiver = nil
+		if cl.arrived < r.end() {
+			locked.Core().Counts.MayBeUnnamed(locked.Now(), cl.ticket)
+		}
 		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
 			cl.unsave()
 		}

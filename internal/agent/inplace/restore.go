@@ -21,6 +21,8 @@ type savedClaim struct {
 	Slot   uint32
 	Closed bool   `json:",omitempty"`
 	Loss   string `json:",omitempty"` // A note with a loss has outlived its claim, and stands for the claim's coflow.
+
+	LastCounts []toldMark `json:",omitempty"` // So has one with these. See lastcounts.go.
 }
 
 // save writes or rewrites the claim's note.
@@ -71,10 +73,10 @@ func (s *Service) unsaveLoss(id coflow.ID) {
 
 func (cl *claim) unsave() {
 	cl.billBeforeUnsaving()
-	if cl.noteKey != 0 {
+	if cl.noteKey != 0 && !cl.leaveLastCounts() {
 		cl.conn.service.kernel.DeleteNote(cl.noteKey)
-		cl.noteKey = 0
 	}
+	cl.noteKey = 0
 }
 
 // restoreClaims takes over an earlier agent's claims, each with its note.
@@ -93,6 +95,8 @@ func (s *Service) restoreClaims() {
 		switch c := s.byNumber[saved[key].Slot]; {
 		case saved[key].Loss != "":
 			s.restoreLoss(key, saved[key])
+		case saved[key].LastCounts != nil:
+			s.restoreLastCounts(key, saved[key])
 		case c != nil:
 			c.restore(key, saved[key])
 		default:
@@ -126,7 +130,8 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
 	cl.noteKey = key
-	cl.part.isSettled, cl.part.isRestored = c.Bill().LastClaim == cl.Serial, true
+	cl.part.isSettled = c.Bill().LastClaim == cl.Serial && c.State().Has(clamp.Intercepted)
+	c.service.locked.Core().Counts.MayBeUnnamed(c.service.locked.Now(), ticket)
 	cl.claimProgress = saved.claimProgress
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {

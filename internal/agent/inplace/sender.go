@@ -34,11 +34,10 @@ type sender struct {
 	claim       *claim
 	awaits      bool // The sender does not answer a flow of the other host, and so expects one in return.
 	stage       stage
-	isSent      bool         // It is draining, and TCP has sent its last byte.
-	awaitsBytes bool         // It opens its first flow at reopenAt, or once it has bytes or its end to tell of.
-	finDue      bool         // See ending.
-	isNew       bool         // The claim has had no flow yet, under any agent.
-	marked      coflow.Bytes // The core has been told that so many have been sent.
+	isSent      bool // It is draining, and TCP has sent its last byte.
+	awaitsBytes bool // It opens its first flow at reopenAt, or once it has bytes or its end to tell of.
+	finDue      bool // See ending.
+	isNew       bool // The claim has had no flow yet, under any agent.
 
 	flow     *outflow // The flow is nil after a failure, until reopenAt.
 	reopenAt coflow.Time

@@ -87,6 +87,7 @@ func (s *Service) sweep() {
 	for _, c := range s.wheel.advanceTo(s.locked.Now()) {
 		c.visit()
 	}
+	s.dropCountNotes()
 	s.fundFloor()
 	if x := s.external; x != nil && s.locked.Now()-x.reviewedAt >= accountPeriod {
 		x.review()

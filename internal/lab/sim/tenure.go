@@ -140,7 +140,7 @@ func (t *tenure) countAnnounced() {
 func (t *tenure) markArrived() {
 	s := t.socket
 	if arrived := min(s.moved, max(t.from+t.announced, s.ready)); arrived > s.marked {
-		t.machine.core.Counts.ArrivedInPlace(t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
+		t.machine.core.Counts.ArrivedInPlace(t.machine.local, t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
 		s.marked = arrived
 	}
 }

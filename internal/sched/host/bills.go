@@ -16,7 +16,13 @@ import (
 func (cs *Coflows) noteLate(now coflow.Time, f *flow, n coflow.Bytes) {
 	c := f.coflow
 	c.late.retried = c.late.retried || f.isLate && n > 0
-	if f.side == coflow.Ingress && !c.id.Inferred() && !(c.id.Standing() && f.lane != nil) { // See Host.Book.
+	if f.side == coflow.Ingress && f.lane == nil { // A lane also carries other claims' bytes, so its shell names its own.
+		cs.noteReceived(now, c, n)
+	}
+}
+
+func (cs *Coflows) noteReceived(now coflow.Time, c *hostCoflow, n coflow.Bytes) {
+	if !c.id.Inferred() {
 		c.late.receive(now, n)
 		cs.keepUnanswered(c, false)
 	}
@@ -46,6 +52,10 @@ func (cs *Coflows) Stop() {
 // noteUsage bills what a coflow has received since the last review, unless a leader counts that, or may.
 func (cs *Coflows) noteUsage(c *hostCoflow) {
 	l := &c.late
+	if l.unnamed && l.uncounted {
+		cs.usage.NoteLoss()
+		l.unnamed, l.billed = false, true
+	}
 	switch {
 	case l.unbilled == 0:
 	case c.id.Standing():
@@ -77,6 +87,9 @@ func (cs *Coflows) noteAnswered(upTo coflow.Time) {
 		}
 	}
 }
+
+// IsAnswered reports whether a leader has answered a report that was made after some time.
+func (cs *Coflows) IsAnswered(at coflow.Time) bool { return at < cs.answered }
 
 // RestoreUsage takes over the bills that an earlier agent has saved, unless it has later ones, and asks the leader about their
 // unanswered bytes.

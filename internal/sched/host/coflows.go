@@ -193,7 +193,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 			return false
 		}
 		empty := closeEnded(now, c)
-		if !empty || c.holds > 0 && c.state.Finished() || now < c.activeAt+linger || c.askIfUnbilled() || c.late.awaitsBatch != 0 {
+		if !empty || c.holds > 0 && (c.state.Finished() || c.late.resetting) || now < c.activeAt+linger || c.askIfUnbilled() || c.late.awaitsBatch != 0 {
 			return false
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)

@@ -91,12 +91,23 @@ func (k *Counts) SentInPlace(now coflow.Time, t coflow.Ticket, number coflow.Flo
 }
 
 // ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
-func (k *Counts) ArrivedInPlace(in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
+func (k *Counts) ArrivedInPlace(now coflow.Time, in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
+	if n > 0 && !in.coflow.id.Standing() { // See Host.Book.
+		k.coflows.noteReceived(now, in.coflow, n)
+	}
 	if in.coflow.mayRaise() && number >= coflow.FirstTunnelFlow {
 		k.keeper.ArrivedInPlace(&in.count, in.countedEnd(), number, bytes, n)
 		if in.ended {
 			in.closeCount(nil)
 		}
+	}
+}
+
+// MayBeUnnamed says that a connection in place may have moved bytes that no ArrivedInPlace names, as while an agent was down.
+// Watermarks make up for that. If the coflow's count takes none, nobody bills those bytes, and the ledger is told so.
+func (k *Counts) MayBeUnnamed(now coflow.Time, t coflow.Ticket) {
+	if !t.Coflow.Standing() {
+		k.coflows.forTicket(now, t).late.unnamed = true
 	}
 }
 

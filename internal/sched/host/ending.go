@@ -21,7 +21,7 @@ func (h *Host) endCoflow(now coflow.Time, c *hostCoflow, state coflow.State) {
 	if c.state == coflow.Forgotten && c.outlived {
 		c.state = coflow.Complete
 	}
-	c.late.resetting = !c.state.Finished() && c.state != coflow.Forgotten && c.holds > 0 && c.counts.MayBeInPlace()
+	c.late.resetting = !c.state.Finished() && c.state != coflow.Forgotten && c.holds > 0 && (c.counts.MayBeInPlace() || c.late.unnamed)
 	c.endedAt = now
 	c.activeAt = now
 	c.terms.Rates = [2]coflow.Rate{}

@@ -26,12 +26,13 @@ type finalCount struct {
 // lateBytes is what a host knows of how an ended coflow's bytes are counted.
 type lateBytes struct {
 	final     *finalCount // or nil
-	resetting bool        // It was cut short with connections in place, which send until their resets.
+	resetting bool        // It was cut short with connections in place, which send until their resets, or the rest of a released claim.
 	rose      bool        // A watermark has risen since the end, and since the coflow's last row.
 	asks      bool        // It needs the leader's word on the unbilled bytes, which a row brings.
 	uncounted bool        // The leader has said that it counts the coflow no more.
 	billed    bool        // Some have been billed since.
 	retried   bool        // A late flow has moved here since the leader last said that it counts, perhaps under an earlier agent.
+	unnamed   bool        // See Counts.MayBeUnnamed.
 	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
 
 	awaitsBatch uint64 // Its count must not settle until the log has this batch of bills, unless it is 0. See package usage.
@@ -56,7 +57,7 @@ func (c *hostCoflow) outlivesItsEnd() bool {
 
 // askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
 func (c *hostCoflow) askIfUnbilled() bool {
-	c.late.asks = c.state.Ended() && (c.late.unbilled > 0 || c.late.retried) && !c.late.uncounted
+	c.late.asks = c.state.Ended() && (c.late.unbilled > 0 || c.late.retried || c.late.unnamed) && !c.late.uncounted
 	return c.late.asks
 }
 
@@ -66,7 +67,7 @@ func (rp *reporter) beginFinalCount(c *hostCoflow, wasOpen bool) {
 	c.restored = nil
 	c.counts.Hurry()
 	rp.coflows.noteChanged(c)
-	rp.retell(c).lacking = c.counts.InPlace() && wasOpen && !c.state.Finished() // A released claim's bytes go on uncounted.
+	rp.retell(c).lacking = c.counts.InPlace() && wasOpen && !c.state.Finished() // A released claim's bytes may go on uncounted.
 }
 
 // retell has an ended coflow's counts kept until a further report is in the log.
@@ -88,7 +89,7 @@ func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	}
 	counted := word == wire.Counted
 	l.uncounted, l.asks = !counted, false
-	l.retried = l.retried && !counted
+	l.retried, l.unnamed = l.retried && !counted, l.unnamed && !counted
 	if !counted && (l.unbilled > 0 || l.retried) {
 		rp.tellLack(c)
 	}

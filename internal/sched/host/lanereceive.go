@@ -29,6 +29,9 @@ func (in *Inbound) Foretold() coflow.Bytes { return in.lane.foretold }
 // Released reports whether Foretold is the flow's size.
 func (in *Inbound) Released() bool { return in.lane.released }
 
+// IsLinked reports whether the link is up on which its sender has opened the flow.
+func (in *Inbound) IsLinked() bool { return in.linked() }
+
 // FinishReleased says that all bytes of a released flow have come, so that it need not wait for its sender to hear of that.
 func (r *Receiver) FinishReleased(now coflow.Time, in *Inbound) {
 	if in.usesLane() && in.lane.released {

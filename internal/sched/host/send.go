@@ -64,6 +64,9 @@ type Outbound struct {
 }
 
 // linked reports whether the flow is open on the present link.
+// IsResumed reports whether its receiver has said that it has the flow, on a link that is still up.
+func (out *Outbound) IsResumed() bool { return out.phase == resumed && out.ResumedAt != 0 }
+
 func (out *Outbound) linked() bool { return out.phase == awaitingResume || out.phase == resumed }
 
 // A Sender opens, resumes and ends a host's outbound flows. Its sendScheduler decides which of them sends next.

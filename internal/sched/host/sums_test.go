@@ -234,7 +234,7 @@ func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
 	for round := coflow.Bytes(1); round <= 3; round++ {
 		for i, number := range numbers {
 			sender.Counts.SentInPlace(c.now, ticket, number, 1, round*crowdBytes, round == 3 && i%2 == 0)
-			receiver.Counts.ArrivedInPlace(receiver.Receiver.flows.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
+			receiver.Counts.ArrivedInPlace(c.now, receiver.Receiver.flows.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
 		}
 		c.wantRounds(round)
 	}
@@ -263,7 +263,7 @@ func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
 	for _, out := range c.flows {
 		in := receiver.Receiver.flows.byKey[out.Key]
 		in.Metered = true
-		receiver.Counts.ArrivedInPlace(in, c.hosts[0].Counts.NewNumber(c.now, ticket), crowdBytes, crowdBytes)
+		receiver.Counts.ArrivedInPlace(c.now, in, c.hosts[0].Counts.NewNumber(c.now, ticket), crowdBytes, crowdBytes)
 	}
 	c.finish(c.flows)
 	c.wantRounds(1)

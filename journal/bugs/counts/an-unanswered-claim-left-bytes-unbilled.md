@@ -40,6 +40,7 @@ So it took the connection for one that leaves the cluster, and let it run free a
 
 **A count that was 4,337 bytes short.** `TestPromisedClaimsAreCountedExactlyThroughKillsAndPauses` failed so once on a listed port, on very crowded cores. 84 further runs did not repeat it, so the cause is a guess.
 They showed some four claims in each run that a restarted server did not count, since the judge had ended them. The judge's count was then the only one, and a kill can take that. The server now counts a claim that has closed in good order whatever it hears next, and its note says so.
+The guess was right, and its mend has [been replaced](a-kill-took-a-finished-claims-count.md).
 
 **A FIN taken off twice.** With no fault, 4 of 600 short connections were billed a byte too little. The hook had seen a FIN or its ACK, but the socket had ended before TCP added that to its total. The slot now has each direction's first sequence number, which shows whether a total has the FIN.
 
@@ -52,7 +53,9 @@ The surviving state is the same, as in [T346](../../decisions/counts-that-nobody
 So the answer says that it is a lower bound. An agent that has had a predecessor and finds no book in its kernel adds a row of no tenant to its first batch, and the leader does so for a host that is removed without a drain.
 That needs no new format in the log. `GetUsage` leaves the row out, and names its day to every tenant, since nobody knows whose bytes were lost. An agent without `in_place` has no kernel's book, so each of its restarts sets the flag.
 
-## What is left
+## What was left
+
+All three have since been [staged and mended](an-aborted-claim-had-two-ends.md).
 
 - A released claim whose coflow is cancelled stops counting at once, so its bytes that are under way can be in neither the count nor the bill. That count says that it is a lower bound.
 - If two living agents cannot reach each other for a minute while a released claim's connection goes on, the server may count what the judge then bills. That is from reading, and was not staged.

@@ -1,0 +1,78 @@
+package inplace
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
+)
+
+// While a claim has its note, the next agent can count its bytes again. A short claim is over long before its watermarks are saved
+// or reported, and the other host may not have counted them, or may die too. So its note stays, with only those in it, until
+// they are saved and a leader has answered for them.
+//
+// The agent's lock guards all of this. See journal/bugs/counts/a-kill-took-a-finished-claims-count.md.
+
+// mostCountNotes bounds those that pile up with no leader, or a disk that hangs. The oldest then go.
+const mostCountNotes = 4096
+
+// A toldMark is a watermark as the core was last told it.
+type toldMark struct {
+	Number coflow.FlowID // It is 0 if the bytes are not counted.
+	To     coflow.Host
+	Bytes  coflow.Bytes
+	Final  bool `json:",omitempty"`
+}
+
+// A countNote is a note that has outlived its claim.
+type countNote struct {
+	key uint32
+	at  coflow.Time
+}
+
+func (s *Service) tell(t coflow.Ticket, m toldMark) {
+	if m.Number != 0 {
+		s.locked.Core().Counts.SentInPlace(s.locked.Now(), t, m.Number, m.To, m.Bytes, m.Final)
+	}
+}
+
+// leaveLastCounts reports whether it has replaced the claim's note.
+func (cl *claim) leaveLastCounts() bool {
+	const noSlot = math.MaxUint32 // An earlier release deletes such a note.
+	s := cl.conn.service
+	if !cl.isJudged() || cl.told[coflow.Egress].Bytes+cl.told[coflow.Ingress].Bytes == 0 {
+		return false
+	}
+	text, _ := json.Marshal(struct { // This is the part of a savedClaim that it needs. Strings and numbers cannot fail.
+		Ticket     string
+		Slot       uint32
+		LastCounts [2]toldMark
+	}{cl.Ticket, noSlot, cl.told})
+	if s.kernel.SetNote(cl.noteKey, text) != nil {
+		return false
+	}
+	s.countNotes = append(s.countNotes, countNote{cl.noteKey, s.locked.Now()})
+	return true
+}
+
+func (s *Service) restoreLastCounts(key uint32, saved savedClaim) {
+	if ticket, err := saved.read(trust.ReadTicket); err == nil {
+		s.locked.Core().Counts.MayBeUnnamed(s.locked.Now(), ticket)
+		for _, m := range saved.LastCounts {
+			s.tell(ticket, m)
+		}
+	}
+	s.countNotes = append(s.countNotes, countNote{key, s.locked.Now()})
+}
+
+func (s *Service) dropCountNotes() {
+	for len(s.countNotes) > 0 {
+		oldest := s.countNotes[0]
+		if len(s.countNotes) <= mostCountNotes && !(s.locked.HasSavedCounts(oldest.at) && s.locked.Core().Coflows.IsAnswered(oldest.at)) {
+			return
+		}
+		s.kernel.DeleteNote(oldest.key)
+		s.countNotes = s.countNotes[1:]
+	}
+}
