@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
@@ -48,8 +50,10 @@ func (p *lanePort) markLane(now coflow.Time, f *flow) {
 	}
 }
 
-// mayBeProbed reports whether a lane's next credit may be a probe's. A new backlog can get one at its receiver's very next review.
+// mayBeProbed reports whether a lane's next credit is likely to be a probe's. A new backlog can get one at its receiver's very next review.
+// But a lane that has just moved keeps its mark while credit comes promptly, or a program that writes in bursts would send them all in the top class.
 // See journal/bugs/in-place/first-probes-were-marked.md.
 func (f *flow) mayBeProbed(now coflow.Time) bool {
-	return f.movedAt < f.backloggedAt || now-f.movedAt >= probeAllAfter
+	const promptCredit = 10 * time.Millisecond
+	return f.offset == 0 || now-f.movedAt >= probeAllAfter || f.movedAt < f.backloggedAt && now-f.backloggedAt >= promptCredit
 }

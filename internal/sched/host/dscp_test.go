@@ -30,3 +30,25 @@ func TestALaneIsMarkedOnlyOnceItsBacklogHasMoved(t *testing.T) {
 		}
 	}
 }
+
+// A kernel may send a whole burst between two looks, with whatever mark the first has left.
+func TestALaneThatIsWrittenInBurstsKeepsItsMark(t *testing.T) {
+	s := newLaneNet(t, 2)
+	for _, h := range s.hosts {
+		h.config.DSCP = coflow.UsualDSCP
+	}
+	l := s.connect(large(1), 0, 1, 100*segment)
+	for burst := range 5 {
+		s.carry(20*ms, 1)
+		if l.Moved != l.Ready {
+			t.Fatalf("%v of %v have moved", l.Moved, l.Ready)
+		}
+		l.Ready += 100 * segment
+		for range 2 { // The first look finds the backlog.
+			s.hosts[0].Sender.LookOut(s.now, l.out)
+		}
+		if l.out.lane.terms.DSCP == 0 {
+			t.Fatalf("burst %d would leave unmarked", burst+2)
+		}
+	}
+}
