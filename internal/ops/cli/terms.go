@@ -2,20 +2,22 @@ package cli
 
 import (
 	"cmp"
-	"regexp"
+	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 )
 
 // terms are the project's own words. A definition may use only terms that come after it.
 var terms = []struct {
-	pattern    *regexp.Regexp
+	forms      []string
 	definition string
 }{
-	{regexp.MustCompile(`(?i)\bgates?\b`), "A gate is the scheduler of one port, which is one direction of a host's link. It grants every byte that passes."},
-	{regexp.MustCompile(`(?i)\bfloor\b`), "The floor is the reduced rates at which a host goes on while it has no valid lease."},
-	{regexp.MustCompile(`(?i)\bleases?\b`), "A lease is the leading coordinator's instructions to one host, which expire unless they are renewed."},
-	{regexp.MustCompile(`(?i)\bslice\b`), "The slice is the part of every port that is reserved for the tenants' guaranteed shares."},
+	{[]string{"gate", "gates"}, "A gate is the scheduler of one port, which is one direction of a host's link. It grants every byte that passes."},
+	{[]string{"floor"}, "The floor is the reduced rates at which a host goes on while it has no valid lease."},
+	{[]string{"lease", "leases"}, "A lease is the leading coordinator's instructions to one host, which expire unless they are renewed."},
+	{[]string{"slice"}, "The slice is the part of every port that is reserved for the tenants' guaranteed shares."},
 }
 
 // defineTerms adds to a command's help the definition of each term that the help uses.
@@ -25,12 +27,19 @@ func defineTerms(cmd *cobra.Command) {
 		help += "\n" + child.Short
 	}
 	var definitions string
+	words := wordsOf(help)
 	for _, term := range terms {
-		if term.pattern.MatchString(help + definitions) {
+		if slices.ContainsFunc(term.forms, func(form string) bool { return slices.Contains(words, form) }) {
 			definitions += "\n" + term.definition
+			words = append(words, wordsOf(term.definition)...)
 		}
 	}
 	if definitions != "" {
 		cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + definitions
 	}
+}
+
+// wordsOf runs on all help at every start of the program, where regular expressions took 10 ms.
+func wordsOf(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
