@@ -38,9 +38,7 @@ func playInPlace(t *testing.T, faults string, fetching bool) {
 	x.Fetching = fetching
 	bed := inPlaceBed(t, x.Workload)
 	bed.Faults = must(fault.Parse(faults, 1, 1, x.Workload))
-	r := must(Run(t.Context(), x, bed))
-	check(t, r, x.Workload, report.Progress)
-	if r.TCPSent.Checked == 0 || r.TCPSent.Worst == 0 {
+	if r := playForProgress(t, x, bed); r.TCPSent.Checked == 0 || r.TCPSent.Worst == 0 {
 		t.Errorf("TCP was not seen to send: %+v", r.TCPSent)
 	}
 }

@@ -104,8 +104,7 @@ func TestHostsShareProcessesInALargeCluster(t *testing.T) {
 	testenv.Long(t)
 	trial := trial(t, time.Second)
 	trial.Workload.Hosts = maxWarmHosts + 1
-	r := must(Run(t.Context(), trial, Testbed{Members: 1, HostsPerProcess: 43}))
-	check(t, r, trial.Workload, report.Progress)
+	playForProgress(t, trial, Testbed{Members: 1, HostsPerProcess: 43})
 }
 
 func TestARunThatCannotFinishSaysSo(t *testing.T) {
