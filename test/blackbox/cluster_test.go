@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -52,14 +53,20 @@ type node struct {
 
 func (n *node) address(port int) string { return n.site.Address(n.name, port) }
 
+// starting keeps parallel tests from all starting their clusters in one moment. A start takes about two seconds of a core,
+// and members whose proxies are kept waiting for half a second dial again.
+var starting = make(chan struct{}, max(runtime.NumCPU()/2, 1))
+
 func startCluster(t *testing.T, terms terms, hosts int) *cluster {
+	starting <- struct{}{}
+	defer func() { <-starting }()
 	flags := []string{"--tunnel-ports", fmt.Sprint(serverPort), "--capacity", fmt.Sprintf("%gMbps", terms.capacity*8/1e6)}
 	for tenant, weight := range terms.weights {
 		flags = append(flags, "--tenant", fmt.Sprint(tenant, "=", weight))
 	}
 	site := lab.NewSite(t, 3, hosts, flags...)
 	c := &cluster{t: t, site: site, dir: site.Path(), capacity: terms.capacity}
-	c.network = newNetwork(c.holder)
+	c.network = newNetwork((&census{processes: c.processes}).holder)
 	for _, name := range lab.MemberNames(3) {
 		c.coordinators = append(c.coordinators, c.newNode(name, map[string]int{"--listen-api": apiPort, "--listen-raft": raftPort, "--listen-agents": agentsPort}))
 	}
@@ -111,14 +118,15 @@ func (c *cluster) separateTunnelAPIs() {
 
 func (c *cluster) nodes() []*node { return slices.Concat(c.coordinators, c.hosts) }
 
-// holder names the node that has a socket open. Clients have no name, so no cut applies to them.
-func (c *cluster) holder(socket string) string {
+// processes are those of the nodes that run. Clients have no name, so no cut applies to them.
+func (c *cluster) processes() map[string]int {
+	pids := map[string]int{}
 	for _, n := range c.nodes() {
-		if pid := n.PID(); pid != 0 && holds(pid, socket) {
-			return n.name
+		if pid := n.PID(); pid != 0 {
+			pids[n.name] = pid
 		}
 	}
-	return ""
+	return pids
 }
 
 func (c *cluster) command(arguments ...string) *exec.Cmd { return c.site.Command(arguments...) }

@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // A network carries every connection between nodes through a proxy, which can hold its bytes back, damage them or break it.
@@ -251,12 +251,36 @@ func farSocket(c net.Conn) string {
 	return fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(answer[inodeAt:]))
 }
 
-func holds(pid int, socket string) bool {
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	return slices.ContainsFunc(descriptors, func(fd string) bool {
-		target, err := os.Readlink(fd)
-		return err == nil && target == socket
-	})
+// A census finds who holds a socket. All who ask during one search share the next. With a search for each connection, slow proxies
+// made nodes dial again, which made the proxies slower, until no cluster started. See journal/bugs/tests/stages-under-stolen-time.md.
+type census struct {
+	processes func() map[string]int
+
+	mu      sync.Mutex
+	began   time.Time // the last search
+	holders map[string]string
+}
+
+// holder names the process that has a socket open, or is empty.
+func (c *census) holder(socket string) string {
+	asked := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.holders[socket]; !known && !c.began.After(asked) {
+		c.began, c.holders = time.Now(), map[string]string{}
+		for name, pid := range c.processes() {
+			process, err := procfs.NewProc(pid)
+			if err != nil { // It has just ended.
+				continue
+			}
+			targets, _ := process.FileDescriptorTargets()
+			for _, target := range targets {
+				c.holders[target] = name
+			}
+		}
+		delete(c.holders, "") // Such a descriptor was closed meanwhile.
+	}
+	return c.holders[socket]
 }
 
 // A proxy that could not tell who dialled would let every cut pass unnoticed.
@@ -276,7 +300,8 @@ func TestProxiesKnowWhoDials(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer near.Close()
-	if socket := farSocket(near); !holds(os.Getpid(), socket) {
+	self := census{processes: func() map[string]int { return map[string]int{"self": os.Getpid()} }}
+	if socket := farSocket(near); self.holder(socket) != "self" {
 		t.Fatalf("the kernel names the socket %q, which this process does not hold", socket)
 	}
 }
