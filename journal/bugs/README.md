@@ -878,3 +878,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A test took its own process's stall for a flow's](tests/a-writer-that-overslept.md)
 - 2027-01-10 [The weights ended a test's cause](tests/weights-ended-a-tests-cause.md)
 - 2027-01-10 [The audit's search was timed by the wall clock](tests/a-search-was-timed-by-the-wall-clock.md)
+- 2027-01-10 [Stages of CI under stolen time](tests/stages-under-stolen-time.md)

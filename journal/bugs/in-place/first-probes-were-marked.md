@@ -26,7 +26,7 @@ That last step is inferred, since we did not log the links' marks. The stalls en
 
 ## The mend
 
-A lane has no mark until its backlog has moved. A receiver probes a new backlog at its next review, so no timer at the sender can be early enough.
+A lane has no mark until its backlog has moved ([since narrowed](#the-mend-unmarked-every-burst)). A receiver probes a new backlog at its next review, so no timer at the sender can be early enough.
 
 | the rule is on from | the run's longest stall, s |
 | --- | --- |
@@ -48,6 +48,24 @@ The marked bytes of that quarter of a second fell from 239 to 78 KB, and the res
 **What is left.** Lanes that have moved could still fill a marked queue at once, and a link could wait in it. No run has shown that. Leaving a link unmarked while it has starved streams would end it, but a receiver samples the marked queues by those messages. It was not built.
 
 **Test.** `TestALaneIsMarkedOnlyOnceItsBacklogHasMoved`, which fails without the rule.
+
+## The mend unmarked every burst
+
+A program that writes in bursts begins a new backlog with each. If the agent looked before the first byte had left, it took the mark off, and the kernel sent the whole burst before the next look.
+So a prompt agent did worse than a late one. CI showed it in `TestAGrowingConnectionInPlacePassesEachQueueOfASwitch`, whose writer has a burst each 20 ms.
+
+These are real runs, under the race detector. About 2,050 KB belong in the last queue, and the test demands 1,000.
+
+| a lane has no mark | the last queue carried, KB | seeds with marks in the simulator's tests |
+| --- | --- | --- |
+| until each backlog has moved | 452 to 1,963, in 12 runs | pass |
+| until it has first moved, or when it has stood still for 150 ms | 1,709 to 2,254, in 4 | 10000103 breaks `tenant_share` by 5.7 s |
+| **also when a new backlog has waited for 10 ms** | 2,011 to 2,086, in 17; in 8 of them the processes were stopped for a fifth of the time | pass |
+
+The last keeps more of the mend, since only a backlog that waits can be probed. But its pass of 10000103 may be chance. That seed has slices of 40 Mbps behind undeclared uplinks of 25, which is G83.
+The flow that fell short had no mark and never stood still after 60 s, and its rate sank steadily for four minutes. We did not trace what sank it. It also passes with the rule from before this entry.
+
+**Test.** `TestALaneThatIsWrittenInBurstsKeepsItsMark`, which fails under the first rule.
 
 ## T91's mark had rested on chance
 

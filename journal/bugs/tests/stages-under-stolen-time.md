@@ -1,0 +1,32 @@
+# Stages of CI under stolen time
+
+2027-01-10
+
+A run of CI failed in one test of `runbench`, although another run of the same code had passed. We traced that, and then looked for the next such failures.
+The stages ran while a script stopped their processes, all together or one at a time, for 10 to 200 ms and 12 to 20% of the time. Their cores were shared too.
+
+| test | failed | cause | mend |
+| --- | --- | --- | --- |
+| `TestAGrowingConnectionInPlacePassesEachQueueOfASwitch` | 1 of 6 with no stops, and 1 of 6 with them | **The product.** [Each burst of a paced writer lost its mark.](../in-place/first-probes-were-marked.md#the-mend-unmarked-every-burst) | The rule for marks |
+| `TestHostsShareProcessesInALargeCluster`, and the three that play a workload in place | 4 of 8 would have | One stall of over 100 ms voids `progress` in a run of 1 to 3 s, and the tests demanded that it be judged. | [A witness](#void-runs) |
+| Any eight tests of `test/blackbox` that start together | all, on two cores | Their clusters [never came up](#clusters-that-start-together). | One start for each two cores |
+
+## Void runs
+
+The promise excuses such a stall, and no test can prevent one. A longer run would only make the failure rarer, and a second try would hide others.
+Now a run may be void only if the test's own sleeper and the kernel's count of stolen time have lost over 100 ms between them. The audit must still have had unexcused backlog, and any breach in that stands.
+On a machine that loses no time, the tests demand what they did.
+
+## Clusters that start together
+
+Eight parallel tests end their wait in one moment, and start 48 daemons. Every connection passes a proxy in the test's process, which has the race detector and a lower priority than the agents.
+Members give up on a connection after half a second, and dial again. Once the proxies are that late, handshakes that nobody waits for take all the time, and `doctor --wait 20s` finds no leader.
+CI gives the stage four cores, so it had a margin of under two.
+
+| option, on two cores | of 16 tests |
+| --- | --- |
+| As it was | 0 pass |
+| A proxy searched `/proc` for each connection's dialler, which took 45% of the process's time. Now all that wait share one search, which takes 7%. | 0 pass. This was our first guess, and is kept for the saving. |
+| Also, only one cluster starts for each two cores | 16 pass |
+
+The profile also showed that each start of the program spent 10 of its 34 ms on regular expressions, to find the terms that its help must define. It now compares words.
