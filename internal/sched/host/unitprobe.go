@@ -52,13 +52,13 @@ func (f *flow) hasSmallUnit() bool {
 // canUseUnit reports whether a lane's next probe may be a unit. Its last few bytes are cheaper whole.
 func (f *flow) canUseUnit() bool {
 	l := f.lane
-	return !l.over && f.hasSmallUnit() && unitCost*l.Unit < f.least() && l.unit.at == 0 && l.short == 0 && f.usable(lane.Granting(f.side)) == 0
+	return !l.over && f.hasSmallUnit() && unitCost*l.Unit < f.least() && l.unit.at == 0 && f.usable(lane.Granting(f.side)) == 0
 }
 
 // prefersUnit reports whether the first flow at the gate is to get a unit probe, if it has the time.
 func (p *lanePort) prefersUnit(now coflow.Time, f *flow) bool {
 	g, l := p.gate, f.lane
-	if !g.IsFirstAsProbe(&f.gated) || !f.canUseUnit() || l.Unit > g.LargestGrant(&f.gated) {
+	if !g.IsFirstAsProbe(&f.gated) || !f.canUseUnit() || l.short > 0 || l.Unit > g.LargestGrant(&f.gated) {
 		return false
 	}
 	hasFailed := l.Limits[lane.Granting(f.side)] == f.offset+l.Unit
@@ -129,7 +129,7 @@ func (s *creditScheduler) noticeUnit(now coflow.Time, in *Inbound) {
 	case left < l.Unit && l.unit.at != 0:
 		s.lanes.setUnit(l, unitProbe{})
 		s.probe(now, in)
-	case left == l.Unit && now-in.movedAt >= probeAllAfter && in.canUseUnit(): // Sooner, that is left by chance.
+	case left == l.Unit && now-in.movedAt >= probeAllAfter && in.canUseUnit() && l.short == 0: // Sooner, that is left by chance.
 		in.peer.crowdedUntil = now + crowdedPeerTTL
 		s.lanes.expectUnit(now, &in.flow)
 	}

@@ -43,3 +43,23 @@ func TestALaneWithAFewBytesLeftIsStillCrowded(t *testing.T) {
 		t.Errorf("it is crowded: %v; it can use a unit: %v", crowded, unit)
 	}
 }
+
+// A sender may see only the first segment of a long write, and take that for a short message. Its receiver knows nothing of that.
+func TestASenderUsesAUnitThoughItsBacklogBeganAsAShortMessage(t *testing.T) {
+	const unit = 128
+	s := newLaneNet(t, 2)
+	l := s.connect(large(1), 1, 0, 0)
+	l.Unit = unit
+	s.carry(5*ms, 0)
+	sched := s.hosts[1].Sender.sched
+	l.Limits = [lane.Stages]coflow.Bytes{}
+	for _, l.Ready = range []coflow.Bytes{l.out.lane.Segment, coflow.GB} {
+		sched.lookOut(s.now, l.out)
+	}
+	l.Limits[lane.Credit] = unit
+	sched.lookOut(s.now, l.out)
+	sched.sendFrames(s.now)
+	if short := l.out.lane.short; short == 0 || l.Limits[lane.Send] != unit {
+		t.Errorf("with %d bytes of a short message left, TCP may send %d", short, l.Limits[lane.Send])
+	}
+}
