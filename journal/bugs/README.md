@@ -285,6 +285,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [T360: Signals and dials kept the network full](in-place/signals-kept-the-network-full.md)
 - 2027-01-10 [A new backlog's first bytes and probes filled a marked queue](in-place/first-probes-were-marked.md)
 - 2027-01-10 [A long host name cut the cause off a refusal](in-place/a-long-name-cut-a-refusals-cause-off.md)
+- 2027-01-10 [Unit probes had no slack](in-place/unit-probes-had-no-slack.md)
 
 ## Clients and commands
 
@@ -879,3 +880,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [The weights ended a test's cause](tests/weights-ended-a-tests-cause.md)
 - 2027-01-10 [The audit's search was timed by the wall clock](tests/a-search-was-timed-by-the-wall-clock.md)
 - 2027-01-10 [Stages of CI under stolen time](tests/stages-under-stolen-time.md)
+- 2027-01-10 [Tests in place on stolen cores](tests/tests-on-stolen-cores.md)

@@ -68,13 +68,15 @@ func TestACrowdOfProbesStarvesNoOtherTenant(t *testing.T) {
 // A segment for each takes three quarters of a second of what the slice leaves.
 func TestEachCoflowOfASmallCrowdMovesEachSecond(t *testing.T) {
 	testenv.Long(t)
-	newSlowTestbed(t).expectCrowdToMove(160)
+	alone(t, func(t *testing.T) { newSlowTestbed(t).expectCrowdToMove(160) })
 }
 
 // A segment for each is more than the port carries in a second.
 func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
-		newSlowTestbed(t).expectCrowdToMove(2 * crowd)
+		b := newSlowTestbed(t)
+		b.byClock = true
+		b.expectCrowdToMove(2 * crowd)
 	}
 }
 
@@ -97,9 +99,11 @@ func TestAPortRefusesCoflowsThatItCannotKeepMoving(t *testing.T) {
 // These buffers are the default before Linux 6.16. Windows then count in units of 128 bytes, and a probe needs only one.
 func TestEachCoflowOfACrowdMovesEachSecondByUnits(t *testing.T) {
 	testenv.Long(t)
-	b := newSlowTestbed(t)
-	b.allowReceiveBuffers(unitsByBuffer["6 MB"])
-	b.expectCrowdToMove(2 * crowd)
+	alone(t, func(t *testing.T) {
+		b := newSlowTestbed(t)
+		b.allowReceiveBuffers(unitsByBuffer["6 MB"])
+		b.expectCrowdToMove(2 * crowd)
+	})
 }
 
 func (b *testbed) expectCrowdToMove(size int) {
@@ -187,8 +191,10 @@ func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	before, began := total(), time.Now()
 	time.Sleep(span)
 	floor := capacity * floorOfPort
-	part := (total() - before) / float64(floor.Over(time.Since(began)))
-	t.Logf("the connections got %.0f%% of the floor", 100*part)
+	got, took := total()-before, since(began)
+	had := stallsSoFar().atFloor().had(took)
+	part := got / float64(floor.Over(had))
+	t.Logf("the connections got %.0f%% of the floor, in the %v that the machine had of %v", 100*part, had, took.length())
 	if part < 0.9 {
 		t.Error("that is under 90%")
 	}

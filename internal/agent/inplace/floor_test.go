@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -203,19 +204,26 @@ func TestAConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 			old := b.connect(0, 1)
 			b.transfer(old.server, old.client, 1)
 			b.inject(fault.KillAgent, 0)
-			var s *stream
+			var from, to *net.TCPConn
 			switch p := b.connect(0, 1); name {
 			case "a new download":
-				s = flood(p.server, p.client)
+				from, to = p.server, p.client
 			case "a new upload":
-				s = flood(p.client, p.server)
+				from, to = p.client, p.server
 			default:
 				b.inject(fault.KillAgent, 1)
-				s = flood(old.server, old.client)
+				from, to = old.server, old.client
 			}
+			s := flood(from, to)
 			b.await(500*coflow.KB, s)
-			if part := rateOf(s); part < 0.9*floorOfFlow {
-				t.Errorf("it got %.3f of the port", part)
+			began, before := time.Now(), tcpInfo(to).Bytes_received
+			time.Sleep(time.Second)
+			got, took := tcpInfo(to).Bytes_received-before, since(began)
+			had := stallsSoFar().atFloor().had(took)
+			part := float64(got) / float64(capacity.Over(had))
+			t.Logf("it got %.3f of the port, in the %v that the machine had of %v", part, had, took.length())
+			if part < 0.9*floorOfFlow {
+				t.Error("that is under 90% of the floor")
 			}
 			b.expectLoadsUnder(floorOfFlow * withSignals)
 			b.finish(s)

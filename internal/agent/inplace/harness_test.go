@@ -36,6 +36,7 @@ var errNoNetwork = errors.New("scheduling in place needs root")
 func TestMain(m *testing.M) {
 	cluster.RunChild()
 	runGoBlock()
+	runSleepers()
 	if os.Geteuid() == 0 {
 		errNoNetwork = netns.Isolate()
 	}
@@ -59,6 +60,7 @@ type testbed struct {
 	servers []net.Listener
 
 	firstWrites sync.Map // See timedListener.
+	byClock     bool     // Short stalls of the machine excuse no gap, so they cannot make a known bug pass.
 }
 
 // running bounds how many testbeds run at once. They mostly wait.
@@ -69,6 +71,9 @@ var ownBounds sync.Map
 
 // runAtOnce says how many of a test's subtests run at once. No other test runs beside them.
 func runAtOnce(t *testing.T, n int) { ownBounds.Store(t.Name(), make(chan struct{}, n)) }
+
+// alone is for a test whose port has no time to spare. Another testbed's start would take its agents' cores.
+func alone(t *testing.T, test func(*testing.T)) { t.Run("alone", test) }
 
 // movesLittle is for a test whose subtests do hardly anything but wait.
 func movesLittle(t *testing.T) { runAtOnce(t, 6) }
@@ -105,6 +110,9 @@ func newTestbed(t *testing.T, o cluster.Options) *testbed { return newTestbedOn(
 func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed {
 	if errNoNetwork != nil {
 		testenv.Missing(t, errNoNetwork)
+	}
+	if isTimed(t) {
+		sleepersLog()
 	}
 	t.Parallel()
 	bound := boundOf(t)

@@ -124,10 +124,10 @@ func TestStandingWindowsCountAgainstThePorts(t *testing.T) {
 	}
 }
 
-// A stallMeter is a reader that reports each wait for bytes that is longer than any before.
+// A stallMeter is a reader that notes its waits for bytes.
 type stallMeter struct {
 	net.Conn
-	longest     *atomic.Int64
+	waits       *waits
 	firstWrites *sync.Map
 }
 
@@ -158,7 +158,7 @@ func (m stallMeter) Read(p []byte) (int, error) {
 	if at, found := m.firstWrites.LoadAndDelete(m.LocalAddr().String()); found {
 		began = at.(time.Time)
 	}
-	m.longest.Store(max(m.longest.Load(), int64(time.Since(began))))
+	m.waits.add(since(began))
 	return n, err
 }
 
@@ -175,7 +175,7 @@ func TestNoConnectionStallsAcrossFailovers(t *testing.T) {
 			ctx, stop := context.WithTimeout(b.ctx, 2**churn)
 			defer stop()
 			var clients sync.WaitGroup
-			longest := make([]atomic.Int64, 32)
+			longest := make([]waits, 32)
 			for i := range longest {
 				clients.Go(func() {
 					for dice := rand.New(rand.NewPCG(*seed, uint64(i))); ctx.Err() == nil; {
@@ -196,20 +196,22 @@ func TestNoConnectionStallsAcrossFailovers(t *testing.T) {
 	}
 }
 
-func (b *testbed) expectNoStall(longest []atomic.Int64) {
+func (b *testbed) expectNoStall(longest []waits) {
 	b.Helper()
-	var worst time.Duration
+	var worstByClock, worst time.Duration
+	stalls := stallsSoFar()
 	for i := range longest {
-		worst = max(worst, time.Duration(longest[i].Load()))
+		byClock, had := longest[i].worst(stalls)
+		worstByClock, worst = max(worstByClock, byClock), max(worst, had)
 	}
-	b.Logf("the longest stall took %v", worst)
+	b.Logf("the longest stall took %v, or %v of the machine's time", worstByClock, worst)
 	if worst >= time.Second {
 		b.Error("that is a second or more")
 	}
 }
 
 // fetchAsCoflow downloads from serveNoise on a new connection, until it has all or the context ends.
-func (b *testbed) fetchAsCoflow(ctx context.Context, from, to int, size int64, longestStall *atomic.Int64) {
+func (b *testbed) fetchAsCoflow(ctx context.Context, from, to int, size int64, longestStall *waits) {
 	cf := b.register()
 	defer b.seal(cf)
 	conn := must(b.network.Dial(b.ctx, from, netip.AddrPortFrom(b.network.Addr(to), serverPort).String()))
@@ -235,7 +237,7 @@ func TestStarvedConnectionsKeepMoving(t *testing.T) {
 			ctx, stop := context.WithTimeout(b.ctx, 12*time.Second)
 			defer stop()
 			var clients sync.WaitGroup
-			longest := make([]atomic.Int64, 150)
+			longest := make([]waits, 150)
 			for i := range longest {
 				clients.Go(func() { b.fetchAsCoflow(ctx, 0, 1, int64(coflow.GB), &longest[i]) })
 			}
@@ -254,7 +256,7 @@ func TestALongRetransmissionTimeoutStallsNothing(t *testing.T) {
 	ctx, stop := context.WithTimeout(b.ctx, 8*time.Second)
 	defer stop()
 	var clients sync.WaitGroup
-	longest := make([]atomic.Int64, 40)
+	longest := make([]waits, 40)
 	for i := range longest {
 		clients.Go(func() { b.fetchAsCoflow(ctx, 0, 1, int64(coflow.GB), &longest[i]) })
 	}
@@ -269,7 +271,7 @@ func TestAClaimWaitsForTheHandshake(t *testing.T) {
 		b.check(unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 1))
 	})
 	go serveNoise(b.servers[1])
-	b.fetchAsCoflow(b.ctx, 0, 1, 1000, new(atomic.Int64))
+	b.fetchAsCoflow(b.ctx, 0, 1, 1000, new(waits))
 }
 
 func TestNothingPilesUpDuringACut(t *testing.T) {

@@ -20,15 +20,14 @@ import (
 
 // A gapWatch keeps one direction of a connection backlogged, and notes the longest time for which nothing arrived.
 type gapWatch struct {
-	mu         sync.Mutex
-	last       time.Time
-	worst      time.Duration
-	worstEnded time.Time
-	got        atomic.Int64
+	mu   sync.Mutex
+	last time.Time
+	gaps *waits
+	got  atomic.Int64
 }
 
 func watchGaps(from, to *net.TCPConn) *gapWatch {
-	w := &gapWatch{last: time.Now()}
+	w := &gapWatch{last: time.Now(), gaps: &waits{}}
 	from.SetWriteBuffer(128 << 10)
 	go func() {
 		for chunk := make([]byte, 32<<10); ; {
@@ -44,32 +43,28 @@ func watchGaps(from, to *net.TCPConn) *gapWatch {
 				return
 			}
 			w.got.Add(int64(n))
-			w.mu.Lock()
-			w.note()
-			w.last = time.Now()
-			w.mu.Unlock()
+			w.endGap()
 		}
 	}()
 	return w
 }
 
-func (w *gapWatch) note() {
-	if gap := time.Since(w.last); gap > w.worst {
-		w.worst, w.worstEnded = gap, time.Now()
-	}
-}
-
-func (w *gapWatch) restart() {
+func (w *gapWatch) endGap() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.last, w.worst = time.Now(), 0
+	gap := since(w.last)
+	w.gaps.add(gap)
+	w.last = gap.to
 }
 
-func (w *gapWatch) longest() time.Duration {
+// restart returns the gaps up to now, and forgets them.
+func (w *gapWatch) restart() *waits {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.note()
-	return w.worst
+	gaps := w.gaps
+	gaps.add(since(w.last))
+	w.last, w.gaps = time.Now(), &waits{}
+	return gaps
 }
 
 // machineStall returns how late a sleeper was at worst while during ran.
@@ -94,18 +89,28 @@ func (b *testbed) expectProgress(watches []*gapWatch, during func()) {
 	for _, w := range watches {
 		w.restart()
 	}
+	began := time.Now()
 	stall := machineStall(during)
+	var all []*waits
+	for _, w := range watches {
+		all = append(all, w.restart())
+	}
+	stalls := stallsSoFar()
+	stolen, stallOfACore := stalls.within(since(began))
+	stall = max(stall, stallOfACore)
 	var gaps []time.Duration
 	late := 0
-	for _, w := range watches {
-		gaps = append(gaps, w.longest())
-		if w.longest() > time.Second {
+	for _, w := range all {
+		byClock, had := w.worst(stalls)
+		gaps = append(gaps, byClock)
+		if had > time.Second || b.byClock && byClock > time.Second {
 			late++
 		}
 	}
 	slices.Sort(gaps)
-	summary := fmt.Sprintf("%d of %d coflows stood still for over 1 s; the median's longest gap was %v and the worst %v; the machine stalled for at most %v",
-		late, len(gaps), gaps[len(gaps)/2].Round(time.Millisecond), gaps[len(gaps)-1].Round(time.Millisecond), stall.Round(time.Millisecond))
+	ms := func(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
+	summary := fmt.Sprintf("%d of %d coflows stood still for over 1 s; the median's longest gap was %v and the worst %v; the machine stalled for at most %v, and for %v in all",
+		late, len(gaps), ms(gaps[len(gaps)/2]), ms(gaps[len(gaps)-1]), ms(stall), ms(stolen))
 	switch {
 	case stall > 100*time.Millisecond:
 		b.Skip("void: " + summary)

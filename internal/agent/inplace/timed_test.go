@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -58,15 +59,22 @@ var timedTests = []func(*testing.T){
 	TestTheTurnsOfManyCoflowsKeepToThePort,
 }
 
+// timedNames are theirs. chooseTests fills it in.
+var timedNames []string
+
+func isTimed(t *testing.T) bool {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	return slices.Contains(timedNames, test)
+}
+
 // chooseTests lets the Makefile run the timed tests apart from the others: SHUFFLEFAIR_TEST_TIMED may be "skip" or
 // "only". Without it, all tests run. The command line's -run and -skip take precedence.
 func chooseTests() {
-	var names []string
 	for _, test := range timedTests {
 		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
-		names = append(names, name[strings.LastIndex(name, ".")+1:])
+		timedNames = append(timedNames, name[strings.LastIndex(name, ".")+1:])
 	}
-	pattern := "^(" + strings.Join(names, "|") + ")$"
+	pattern := "^(" + strings.Join(timedNames, "|") + ")$"
 	switch choice := os.Getenv("SHUFFLEFAIR_TEST_TIMED"); choice {
 	case "":
 	case "skip":
