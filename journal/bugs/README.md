@@ -286,6 +286,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A new backlog's first bytes and probes filled a marked queue](in-place/first-probes-were-marked.md)
 - 2027-01-10 [A long host name cut the cause off a refusal](in-place/a-long-name-cut-a-refusals-cause-off.md)
 - 2027-01-10 [Unit probes had no slack](in-place/unit-probes-had-no-slack.md)
+- 2027-01-10 [A boot's first agent could die before its kernel had a floor](in-place/a-boots-first-agent-left-no-floor.md)
 
 ## Clients and commands
 

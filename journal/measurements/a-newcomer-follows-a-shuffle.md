@@ -14,7 +14,7 @@ It ran the README's commands, followed one Spark shuffle through the code, and a
 | the architecture | Its picture and steps were those of streams, which no engine uses. The three transports were nowhere side by side. | A table of the three, and steps that hold for all. |
 | the plugin to the kernel | The manual linked the ranks and the ending, but not the five packages between. A claim is served by package `tunnel`, which only a search showed. | [A table of the steps](../../docs/architecture.md#one-spark-shuffle-step-by-step). |
 | package `inplace` | Its comments use *judge*, *slot* and *note*, which are defined deep in other files. | The package's comment and the glossary define them. |
-| a refusal's way back | The hosts matched its words, which a long host name could cut off. | [A real bug](../bugs/in-place/a-long-name-cut-a-refusals-cause-off.md), now mended. |
+| a refusal's way back | The hosts matched its words, which a long host name could cut off. | [A real bug](../bugs/in-place/a-long-name-cut-a-refusals-cause-off.md), now mended. Testing that turned up [another](../bugs/in-place/a-boots-first-agent-left-no-floor.md). |
 | adding a flag | The only recipe was for a policy. A test then refused a side effect in the header of an `if`, a rule that no document stated. | A recipe for commands, and the rule. |
 | the journal's index | Over 50 decisions were filed under testing and measurements, and nothing said where to begin. | It is regrouped, and starts with ten questions. |
 | the known issues | "Some have no test", but two rows said so, of 19 IDs that have none. | Those have a †, and a test compares the list with the marks. |

@@ -48,6 +48,13 @@ type floorState struct {
 	isLetGo        bool
 }
 
+// giveFirstFloor must come before new programs hold any connection. The first heartbeat waits until the agent has caught up. If the
+// agent died meanwhile, a kernel that had no floor would let each connection move only 5 KB a second until the next agent came.
+func (s *Service) giveFirstFloor() {
+	s.mendClock()
+	s.agent.WithLock(func() { s.kernel.Heartbeat(0, s.locked.Core().Kernel.Floor(), false, 0) })
+}
+
 // renewHeartbeat keeps the kernel from taking over. If it did, that must cost no work for each connection, or an
 // agent that was late once would be late again. See journal/bugs/in-place/a-late-agent-made-itself-later.md.
 func (s *Service) renewHeartbeat() {

@@ -97,6 +97,9 @@ func (s *Service) Prepare(ctx context.Context) {
 	if s.inBackground || s.kernel == nil || !s.kernel.IsFresh() {
 		return
 	}
+	if len(s.node.InPlace.UnclaimedPorts) > 0 {
+		s.giveFirstFloor()
+	}
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	s.locateHosts(ctx)

@@ -26,7 +26,8 @@ Clouds give names of over 40 letters. All our tests name their hosts `h0` and `h
 **Fix.** The sender finds the codes with `errors.Is`, and the receiver looks only at those. With the same cut, both tests pass.
 
 The risk was a match that the old search had made by accident. Reading found two: `wire.Overloaded` and `wire.CoflowEnded` matched because their words lie within two of the core's errors. Each pair now shares a code.
-To find others, the package's tests ran once with both rules side by side. They agreed in all of some 280,000 questions, of which 35,000 were matches, for 11 of the 19 codes.
+To find others, the package's tests ran once with both rules side by side. They agreed in 366,000 questions, of which 51,000 were matches. They differed in 31, on purpose: the new `ErrUnread` stands only for this host's own loss.
+That run failed twice: by [another bug](a-boots-first-agent-left-no-floor.md), and because our flag `-skip` kept one marked test from running its child.
 
 **Test.** `TestARefusalKeepsItsCausesBehindTheLongestHostName`, `TestARefusalsWordsDecideNothing` and `TestRefusalsCodesArePinned`. No test of real processes has long names.
 
