@@ -20,7 +20,7 @@ It ran the README's commands, followed one Spark shuffle through the code, and a
 | the known issues | "Some have no test", but two rows said so, of 19 IDs that have none. | Those have a †, and a test compares the list with the marks. |
 | the other pages | Sentences had been shortened until they were riddles, and *escape*, *probe*, *signal*, *source* and *off switch* were missing from the glossary. | Over 100 passages are reworded. The manual grew by about 2,000 words for that and the tables above. |
 
-The first transfer, `forward` and the README's `init` ran as written. Each name in code type in the guides was looked up in the sources, and one bound was out of date: released claims no longer keep their slots for only 5 s.
+The first transfer, `forward` and the README's `init` ran as written. Each name in code type in the guides was looked up in the sources, and two statements were out of date: released claims no longer keep their slots for only 5 s, and only pods still get half the floor with no living agent.
 Spark itself was not run, and most numbers in the reference were not checked.
 
 ## The feature
