@@ -22,10 +22,11 @@ import (
 // log would come to differ if this build made anything else of the same entries.
 func TestAReleasesLogReplaysToTheStateOfItsBackup(t *testing.T) {
 	t.Parallel()
-	kinds := []string{"Cancel", "Checkpoint", "Configure", "Delegate", "End", "Expire", "Fence", "PutJobs", "Redeem", "Register", "Reserve", "Seal", "Starts"}
+	kinds := []string{"Cancel", "Checkpoint", "Configure", "Delegate", "End", "Expire", "PutJobs", "Redeem", "Register", "Reserve", "Seal"}
 	for release, wanted := range map[string][]string{
-		protocol12: slices.Concat(kinds, []string{"Use"}),
-		protocol13: slices.Concat(kinds, []string{"Absent", "BatchedUse"}),
+		protocol12: slices.Concat(kinds, []string{"Fence", "Starts", "Use"}),
+		protocol13: slices.Concat(kinds, []string{"Fence", "Starts", "Absent", "BatchedUse"}),
+		protocol14: slices.Concat(kinds, []string{"BatchedUse", "SetUrgency"}),
 	} {
 		t.Run(release, func(t *testing.T) {
 			s := &site{T: t}

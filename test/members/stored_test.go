@@ -25,15 +25,17 @@ import (
 )
 
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
-const release020, protocol12, protocol13 = "e726fda", "70aa5d5f", "9e688bcb"
+const release020, protocol12, protocol13, protocol14 = "e726fda", "70aa5d5f", "9e688bcb", "1f5a84ec"
 
 var (
-	releasesWithDisks = []string{release020, protocol12, protocol13}
+	releasesWithDisks = []string{release020, protocol12, protocol13, protocol14}
 	storingReleases   = append([]string{"8d5730e", "089a240"}, releasesWithDisks...)
 )
 
 // isTwofold reports whether a release has left usage, more kinds of coflows, and each kind in its snapshot and in its log.
-func isTwofold(release string) bool { return release == protocol12 || release == protocol13 }
+func isTwofold(release string) bool {
+	return release != release020 && slices.Contains(releasesWithDisks, release)
+}
 
 func stored(release, file string) string { return filepath.Join("testdata", "stored", release, file) }
 
@@ -112,7 +114,7 @@ func openLayoutOf(t *testing.T, release string) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{T: t}
-		time.Sleep(time.Until(time.Date(2027, time.January, 10, 0, 0, 0, 0, time.UTC)))
+		time.Sleep(time.Until(time.Date(2027, time.January, 11, 0, 0, 0, 0, time.UTC)))
 		member, err := config.LoadCoordinator(config.Overrides{File: filepath.Join(layout.Coordinator("c0"), config.FileName)})
 		s.must(err)
 		host, err := config.LoadAgent(config.Overrides{File: filepath.Join(layout.Host("h2"), config.FileName)})
@@ -126,11 +128,10 @@ func openLayoutOf(t *testing.T, release string) {
 		cluster, err := config.Read(original)
 		s.must(err)
 		s.must(cluster.Write(rewritten))
-		values := func(path string) (all map[string]any) {
+		values := func(path string) map[string]any {
 			text, err := os.ReadFile(path)
 			s.must(err)
-			s.must(toml.Unmarshal(text, &all))
-			return all
+			return s.parseTOML(text)
 		}
 		s.expectToInclude(config.FileName, values(rewritten), values(original))
 	})
@@ -162,6 +163,14 @@ func (s *site) expectAllThatWasShownBy(release string) {
 		}
 		s.expectToInclude(command, now, then)
 	}
+	if release == protocol14 {
+		s.expectToInclude("export", s.parseTOML([]byte(s.run("export"))), s.parseTOML(s.read(stored(release, "policy.toml"))))
+	}
+}
+
+func (s *site) parseTOML(text []byte) (values map[string]any) {
+	s.must(toml.Unmarshal(text, &values))
+	return values
 }
 
 // A sealed coflow of connections waits for no host, so it ends about a second after the coordinator's start. Whether a command
@@ -308,6 +317,11 @@ func (s *site) finishStoredCoflows(release string) {
 			s.run("seal", prefix+"stream-retried", "--tenant", "ads", "--flows", "1")
 			s.expectEnd("complete", prefix+"stream-retried")
 			s.finishStoredConnections(prefix + "tunnel-")
+			if release != protocol14 {
+				s.expectEnd("unverified", prefix+"tunnel-fenced")
+			} else if now := s.show("ads", prefix+"stream-named"); now.State != "active" {
+				s.Errorf("%+v should wait for the attempt that its seal names", now)
+			}
 		}
 		s.expectEnd("complete", "tunnel-held")
 	}
@@ -328,7 +342,7 @@ func (s *site) finishStoredStreams(prefix string) {
 // finishStoredConnections ends the coflows whose connections were all read before the upgrade.
 func (s *site) finishStoredConnections(prefix string) {
 	s.run("seal", prefix+"listed", "--tenant", "ads", "--tunnels")
-	s.expectEnd("unverified", prefix+"listed", prefix+"fenced", prefix+"unanswered")
+	s.expectEnd("unverified", prefix+"listed", prefix+"unanswered")
 	for _, name := range []string{prefix + "added", prefix + "anywhere"} {
 		s.run("seal", name, "--tenant", "ads", "--tunnels", "--received")
 		s.expectEnd("complete", name)
