@@ -22,7 +22,7 @@ HAVE_JAVA = command -v javac >/dev/null && command -v mvn >/dev/null && python3 
 NEED_JAVA = a JDK, Maven and pip; on Debian: apt-get install openjdk-17-jdk-headless maven python3-pip
 SHA256SUM = $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit long-scenarios other-scenarios race-others fetch-spark test-spark spark fetch-engines test-engines soak flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
+.PHONY: build lint lint-python lint-java check-generated test test-all test-long test-stress audit audit-short long-scenarios other-scenarios race-others fetch-spark test-spark spark fetch-engines test-engines soak flink spark-demo release release-binaries image test-kubernetes test-upgrade test-install clean
 
 build:
 	$(BUILD) -o bin/shufflefair ./cmd/shufflefair
@@ -50,6 +50,12 @@ test-stress:
 SEED ?= 1
 audit:
 	@status=0; test/audit/run . $(SEED) || status=$$?; AUDIT_STORY=all test/audit/run . 2 || status=$$?; exit $$status
+
+# audit-short is a minute of it in place, for the long tests. Only a wrong byte, a wrong answer or a crash fails it.
+audit-short:
+	@if unshare --net --pid --fork --mount-proc true 2>/dev/null; then \
+		AUDIT_ANSWERS_ONLY=1 AUDIT_IN_PLACE=1 AUDIT_MBPS=100 AUDIT_JOBS=0.3 AUDIT_CALM=0.5 test/audit/run . 2 45; \
+	else echo "skipped: the outside audit needs root"; fi
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }

@@ -302,4 +302,5 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [Caps, minimums and early answers, checked from outside](measurements/caps-minimums-and-early-answers-from-outside.md)
 - 2027-01-10 [A reader of requests, replays and changed tests](measurements/a-reader-of-requests-replays-and-changed-tests.md)
 - 2027-01-10 [Records, bills and external servers, checked from outside](measurements/records-bills-and-external-servers-from-outside.md)
+- 2027-01-10 [The last check from outside before 0.4.0](measurements/the-last-check-from-outside.md)
 - 2027-01-10 [A newcomer follows a shuffle, and adds a flag](measurements/a-newcomer-follows-a-shuffle.md)

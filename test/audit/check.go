@@ -20,6 +20,7 @@ type verdict struct {
 	*record
 	checked  map[string]int
 	found    map[string][]string
+	untrue   []string            // those violations that no stall of the machine can explain
 	excepted map[string][]string // by exception
 	shape    map[string]string   // what a violation has in common with others of its kind
 	worst    map[string]string
@@ -52,6 +53,9 @@ func judge(r *record, only ...string) *verdict {
 	v.findFailures()
 	for _, n := range r.Notes {
 		v.found[n.Promise] = append(v.found[n.Promise], n.Text)
+		if n.Promise == "exactly_once" || n.Promise == "no_crash" {
+			v.untrue = append(v.untrue, n.Text)
+		}
 	}
 	v.checked["availability"], v.checked["no_crash"] = len(r.Faults), len(r.Faults)
 	for promise, f := range map[string]func(string){"exactly_once": v.exactlyOnce, "complete_after_ack": v.completeAfterAck,
@@ -70,6 +74,16 @@ func (v *verdict) fail(promise string, at int64, format string, args ...any) {
 	v.found[promise] = append(v.found[promise], text)
 	v.shape[text] = what[:strings.IndexAny(what+"0", "0123456789")] + format
 }
+
+// wrong is fail, for a wrong byte or answer. Such a check has no limit of time, and holds at any load.
+func (v *verdict) wrong(promise string, at int64, format string, args ...any) {
+	v.fail(promise, at, format, args...)
+	v.untrue = append(v.untrue, v.found[promise][len(v.found[promise])-1])
+}
+
+// answersOnly has only wrong bytes and answers decide a run. It lets CI audit on a machine that stalls, and is off elsewhere
+// because it judges no rate, delay or needless error. See journal/measurements/the-last-check-from-outside.md.
+var answersOnly = setting("ANSWERS_ONLY", false)
 
 // This shows what the exceptions excuse. It is off because no product can pass it. Turn it on to study an exception. No gain
 // was measured, and no journal entry covers it.
@@ -181,19 +195,19 @@ func (v *verdict) exactlyOnce(p string) {
 			continue
 		}
 		if len(a.Wrong) > 0 {
-			v.fail(p, a.Recv.Started, "%v: wrong bytes at %d", a, a.Wrong[0])
+			v.wrong(p, a.Recv.Started, "%v: wrong bytes at %d", a, a.Wrong[0])
 		}
 		if a.read() > a.written() {
-			v.fail(p, a.Recv.Started, "%v: more was read than written", a)
+			v.wrong(p, a.Recv.Started, "%v: more was read than written", a)
 		}
 		if a.EOF != 0 && (a.EOFAt != a.written() || a.Until == 0 && a.EOFAt != a.Size || a.EOF < a.Until) {
-			v.fail(p, a.EOF, "%v: a clean end at %d of %d; the writer: %q", a, a.EOFAt, a.Size, a.Send.Err)
+			v.wrong(p, a.EOF, "%v: a clean end at %d of %d; the writer: %q", a, a.EOFAt, a.Size, a.Send.Err)
 		}
 		if a.Success != 0 && a.taken() > a.Success {
-			v.fail(p, a.Success, "%v: the writer was told of success before the reader had taken it", a)
+			v.wrong(p, a.Success, "%v: the writer was told of success before the reader had taken it", a)
 		}
 		if strings.Contains(a.Send.Err, shortAndClean) && !a.Recv.GivenUp {
-			v.fail(p, a.Send.Finished, "%v: %s; the server: %q", a, a.Send.Err, a.Recv.Err)
+			v.wrong(p, a.Send.Finished, "%v: %s; the server: %q", a, a.Send.Err, a.Recv.Err)
 		}
 		if a.Send.Finished == 0 || a.Recv.Finished == 0 {
 			v.fail(p, a.Send.Started, "%v: an end still hangs: sender %+v, receiver %+v", a, a.Send, a.Recv)
@@ -269,11 +283,11 @@ func (v *verdict) completeAfterAck(p string) {
 				v.fail(p, v.failures[name].seen, "%s failed (%s), though its programs had all their bytes", name, final.Detail)
 			}
 			if v.Seals[name].AcceptBroken {
-				v.fail(p, v.failures[name].seen, "%s failed (%s), though its job accepts broken connections", name, final.Detail)
+				v.wrong(p, v.failures[name].seen, "%s failed (%s), though its job accepts broken connections", name, final.Detail)
 			}
 			rightly++
 			if final.Detail == "" {
-				v.fail(p, v.failures[name].seen, "%s failed, and gives no reason", name)
+				v.wrong(p, v.failures[name].seen, "%s failed, and gives no reason", name)
 			}
 		} else if final.State == client.Failed {
 			v.fail(p, v.failures[name].seen, "%s failed (%s), though no fault had broken a connection of it; of its attempts, %d had arrived and %d had not", name, final.Detail,
@@ -302,13 +316,13 @@ func (v *verdict) arrivedBefore(p string, first call) {
 	v.checked[p]++
 	name, seal := first.Name, v.Seals[first.Name]
 	if v.firstAsked(name, "seal") >= first.To {
-		v.fail(p, first.To, "%s was complete before it was sealed", name)
+		v.wrong(p, first.To, "%s was complete before it was sealed", name)
 		return
 	}
 	flows := first.Flows
 	if seal.Tunnels {
 		if !slices.ContainsFunc(v.calls[name], func(k call) bool { return k.Word && k.From < first.To }) {
-			v.fail(p, first.To, "%s has connections, and was complete before its job had given the receivers' word", name)
+			v.wrong(p, first.To, "%s has connections, and was complete before its job had given the receivers' word", name)
 		}
 		v.noKnownLoss(p, first)
 		for _, a := range v.attempts[name] {
@@ -318,7 +332,7 @@ func (v *verdict) arrivedBefore(p string, first call) {
 	for id := range flows {
 		least := seal.Attempts[id]
 		if !slices.ContainsFunc(v.attempts[name], func(a *attempt) bool { return a.ID == id && a.Number >= least && a.taken() <= first.To }) {
-			v.fail(p, first.To, "%s was complete before flow %d had been taken in attempt %d or a later one: %v", name, id, least, v.attempts[name])
+			v.wrong(p, first.To, "%s was complete before flow %d had been taken in attempt %d or a later one: %v", name, id, least, v.attempts[name])
 		}
 	}
 }
@@ -355,14 +369,14 @@ func (v *verdict) durable(p string) {
 			tooLate := k.Op == "seal" && v.failures[name] != failure{} && (k.Answer == "conflict" || k.State == client.Failed) // complete_after_ack judges the failure
 			switch {
 			case k.Answer == "absent" && was.ID != 0, k.Answer == "refused" && was.ID != 0:
-				v.fail(p, k.To, "%s was acknowledged, and then %s says %s", name, k.Op, k.Answer)
+				v.wrong(p, k.To, "%s was acknowledged, and then %s says %s", name, k.Op, k.Answer)
 			case k.Answer == "conflict" && !tooLate && !asked(k.To, "cancel", "seal0", "seal1"):
-				v.fail(p, k.To, "%s: %s met a conflict with nothing: %s", name, k.Op, k.Detail)
+				v.wrong(p, k.To, "%s: %s met a conflict with nothing: %s", name, k.Op, k.Detail)
 			case k.Answer == "provisional":
 				if i := slices.IndexFunc(calls, func(o call) bool {
 					return o.ID != 0 && o.ID != k.ID || o.State == client.Queued || o.Answer == "refused"
 				}); i >= 0 {
-					v.fail(p, k.To, "%s was provisional with ID %d, and then %+v", name, k.ID, calls[i])
+					v.wrong(p, k.To, "%s was provisional with ID %d, and then %+v", name, k.ID, calls[i])
 				} else if final := calls[len(calls)-1]; final.Answer == "absent" || cmp.Or(owner[k.ID], name) != name {
 					v.fail(p, k.To, "%s was provisional with ID %d, which is %q's; at the end it is %+v", name, k.ID, owner[k.ID], final)
 				}
@@ -371,19 +385,19 @@ func (v *verdict) durable(p string) {
 				v.fail(p, k.To, "%s was provisional, and its own client's %s says %s %s", name, k.Op, k.Answer, k.Detail)
 			case k.Answer != "ok":
 			case all.ID != 0 && all.ID != k.ID, cmp.Or(owner[k.ID], name) != name:
-				v.fail(p, k.To, "%s has ID %d, and had %d; that ID was %q's", name, k.ID, all.ID, owner[k.ID])
+				v.wrong(p, k.To, "%s has ID %d, and had %d; that ID was %q's", name, k.ID, all.ID, owner[k.ID])
 			case k.State < was.State, was.Sealed && !k.Sealed, k.State.Ended() && all.State.Ended() && k.State != all.State,
 				k.Sealed && all.Sealed && k.Flows != all.Flows, was.State.Ended() && k.Sealed != was.Sealed:
-				v.fail(p, k.To, "%s: %s says %+v after %+v", name, k.Op, k, all)
+				v.wrong(p, k.To, "%s: %s says %+v after %+v", name, k.Op, k, all)
 			case !asked(k.To, "try", "register"):
 				if all.ID == 0 {
-					v.fail(p, k.To, "%s exists, though every registration of it was refused", name)
+					v.wrong(p, k.To, "%s exists, though every registration of it was refused", name)
 				}
 			case k.Sealed && !asked(k.To, "seal"), k.State == client.Cancelled && !asked(k.To, "cancel"):
-				v.fail(p, k.To, "%s: %s says %+v, which no call can have caused", name, k.Op, k)
+				v.wrong(p, k.To, "%s: %s says %+v, which no call can have caused", name, k.Op, k)
 			case strings.HasPrefix(k.Op, "seal") && !tooLate && (!k.Sealed || len(k.Op) > 4 && k.Op[4:] != fmt.Sprint(k.Flows)),
 				(k.Op == "cancel" || k.Op == "wait") && !k.State.Ended():
-				v.fail(p, k.To, "%s: %s succeeded with %+v", name, k.Op, k)
+				v.wrong(p, k.To, "%s: %s succeeded with %+v", name, k.Op, k)
 			}
 			if k.Answer == "ok" {
 				owner[k.ID], all.ID, all.State = name, k.ID, max(all.State, k.State)

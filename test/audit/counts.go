@@ -50,7 +50,7 @@ func (v *verdict) withheld(p string, k call) {
 	}
 	newTerm := slices.ContainsFunc(v.Terms, func(began int64) bool { return began <= k.To && k.From <= began+settling })
 	if k.Doubt == "" {
-		v.fail(p, k.To, "%s: %s withholds the count, and does not say why", k.Name, k.Op)
+		v.wrong(p, k.To, "%s: %s withholds the count, and does not say why", k.Name, k.Op)
 	} else if !newTerm && !slices.ContainsFunc(v.Plan.everyHost(), unheard) {
 		v.fail(p, k.To, "%s: %s withholds the count, though the leader must have heard every host: %s", k.Name, k.Op, k.Doubt)
 	}
@@ -73,9 +73,9 @@ func (v *verdict) rollback(p string) {
 			}
 		}
 		told := map[string]bool{} // one report of each kind is enough for a coflow
-		tell := func(at int64, format string, args ...any) {
+		tell := func(report func(string, int64, string, ...any), at int64, format string, args ...any) {
 			if !told[format] {
-				v.fail(p, at, format, args...)
+				report(p, at, format, args...)
 			}
 			told[format] = true
 		}
@@ -95,7 +95,7 @@ func (v *verdict) rollback(p string) {
 				continue
 			}
 			if was := shown[sort.Search(i, func(j int) bool { return calls[j].To >= k.From })]; k.Service < was {
-				v.fail(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
+				v.wrong(p, k.To, "%s: the count fell from %d to %d", name, was, k.Service)
 			}
 			sent := int64(0)
 			for _, a := range flows {
@@ -107,14 +107,14 @@ func (v *verdict) rollback(p string) {
 				}
 			}
 			if k.Service > sent {
-				tell(k.To, "%s: the count is %d, and only %d had been written", name, k.Service, sent)
+				tell(v.wrong, k.To, "%s: the count is %d, and only %d had been written", name, k.Service, sent)
 			}
 			if finished(k.State) {
 				if due := v.finalCount(k, end, openUntil); k.Service < due {
-					tell(k.To, "%s is %v with a count of %d%s, and its flows have %d", name, k.State, k.Service, when(k.LowerBound, " or more"), due)
+					tell(v.wrong, k.To, "%s is %v with a count of %d%s, and its flows have %d", name, k.State, k.Service, when(k.LowerBound, " or more"), due)
 				}
 				if k.LowerBound && k.From > end.To+settling && !v.troubled(end) {
-					tell(k.To, "%s met no fault, and its final count is only a lower bound", name)
+					tell(v.fail, k.To, "%s met no fault, and its final count is only a lower bound", name)
 				}
 			}
 			// An end makes the count final, so it is held to a time at which the coflow had not ended.
@@ -129,7 +129,7 @@ func (v *verdict) rollback(p string) {
 				return n
 			}
 			if due := delivered(sec); due > k.Service {
-				tell(open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
+				tell(v.fail, open, "%s: %s shows %d, and %d had been read a second before", name, k.Op, k.Service, due)
 			}
 			for worst < 5*sec && delivered(worst) > k.Service {
 				worst += 10 * ms

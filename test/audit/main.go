@@ -328,8 +328,14 @@ func report(r *record) (exit int) {
 		}
 	}
 	fmt.Println("kinds:", strings.Trim(fmt.Sprint(kinds), "map[]"))
+	for _, text := range v.untrue[:min(20, len(v.untrue))] {
+		fmt.Println("WRONG", text)
+	}
+	fmt.Println(len(v.untrue), "of the violations are wrong bytes, wrong answers or crashes")
 	verdict := "PASS"
 	switch {
+	case answersOnly && len(v.untrue)+len(missed) == 0:
+		verdict = "PASS for bytes and answers only"
 	case len(broke) > 0:
 		verdict, exit = "FAIL "+strings.Join(broke, ","), 1
 	case len(missed) > 0:

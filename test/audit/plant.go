@@ -280,15 +280,23 @@ func plant(r *record, honest *verdict) (missed []string) {
 			r.Refused[0] = &attempt{Writes: []event{{N: 1}}}
 		}})
 	}
+	spoil := func(d defect) *verdict {
+		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Refused: slices.Clone(r.Refused), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Terms: r.Terms, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
+		d.spoil(spoiled)
+		return judge(spoiled, d.promise)
+	}
+	if answersOnly { // A short record lacks the material for some defects, so one for each promise will do.
+		return slices.DeleteFunc([]string{"exactly_once", "complete_after_ack", "registration_durable", "service_rollback"}, func(promise string) bool {
+			return slices.ContainsFunc(defects, func(d defect) bool { return d.promise == promise && len(spoil(d).untrue) > 0 })
+		})
+	}
 	planted := 0
 	for _, d := range defects {
 		if honest.checked[d.promise] == 0 {
 			continue
 		}
 		planted++
-		spoiled := &record{Plan: r.Plan, Start: r.Start, Calls: slices.Clone(r.Calls), Attempts: slices.Clone(r.Attempts), Refused: slices.Clone(r.Refused), Faults: r.Faults, Deaths: r.Deaths, Returns: r.Returns, Terms: r.Terms, Seals: r.Seals, Stalls: r.Stalls, Notes: r.Notes}
-		d.spoil(spoiled)
-		if !slices.ContainsFunc(judge(spoiled, d.promise).found[d.promise], func(text string) bool {
+		if !slices.ContainsFunc(spoil(d).found[d.promise], func(text string) bool {
 			return !slices.Contains(honest.found[d.promise], text)
 		}) {
 			missed = append(missed, d.name)

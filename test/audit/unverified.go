@@ -22,13 +22,13 @@ func (v *verdict) unverified(p string, k call) {
 	hampered := func(a *attempt) bool { return v.hampered(a, k.To) }
 	switch {
 	case !seal.Tunnels:
-		v.fail(p, k.To, "%s has only streams, and is unverified (%s)", k.Name, k.Detail)
+		v.wrong(p, k.To, "%s has only streams, and is unverified (%s)", k.Name, k.Detail)
 	case !strings.Contains(k.Detail, noWord):
-		v.fail(p, k.To, "%s is unverified, and does not say that the word is missing: %q", k.Name, k.Detail)
+		v.wrong(p, k.To, "%s is unverified, and does not say that the word is missing: %q", k.Name, k.Detail)
 	case sealing >= k.To:
-		v.fail(p, k.To, "%s was unverified before it was sealed", k.Name)
+		v.wrong(p, k.To, "%s was unverified before it was sealed", k.Name)
 	case seal.Received || tookWord:
-		v.fail(p, k.To, "%s is unverified (%s), though its job gave the receivers' word", k.Name, k.Detail)
+		v.wrong(p, k.To, "%s is unverified (%s), though its job gave the receivers' word", k.Name, k.Detail)
 	case strings.Contains(k.Detail, doubt) && !v.touched(k, v.ownHosts(k.Name)) && !slices.ContainsFunc(v.attempts[k.Name], hampered):
 		v.fail(p, k.To, "%s has a doubt (%s), though no fault had touched its hosts", k.Name, k.Detail)
 	}
