@@ -92,7 +92,7 @@ func lifeOf(t *testing.T) time.Duration {
 	if _, waits := longLived.Load(test); waits {
 		return 3 * time.Minute
 	}
-	return 2 * time.Minute
+	return testenv.HangsAfter(2 * time.Minute)
 }
 
 func boundOf(t *testing.T) chan struct{} {
@@ -127,7 +127,7 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 	if err != nil {
 		testenv.Missing(t, err)
 	}
-	o.Network = network
+	o.Network, o.StartWithin = network, testenv.HangsAfter(2*time.Minute)
 	o.Members = max(o.Members, 1)
 	o.Capacity = capacity
 	edit := o.Edit

@@ -65,6 +65,8 @@ type Options struct {
 	// Prioritize gives the nodes the processor priority that the files in deploy/ do, where that is allowed.
 	Prioritize bool
 
+	// StartWithin allows a start more than two minutes.
+	StartWithin time.Duration
 	// SlowKernel is how long agents with nothing pinned take to load their BPF programs, while they carry streams already.
 	SlowKernel time.Duration
 
@@ -207,7 +209,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(startTimeout, c.options.StartWithin))
 	defer cancel()
 	if c.options.Pin {
 		c.cores = newAffinity(c.options.Hosts, c.options.Network != nil)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 )
 
 // Long leaves a test to `make test-all`. It is for tests that take over about 3 s of processor time, or that wait for
@@ -18,6 +19,15 @@ func Long(t testing.TB) {
 	if testing.Short() {
 		t.Skip("this test is long: `make test-all` runs it")
 	}
+}
+
+// HangsAfter adjusts the time after which a test is taken to hang. An emulator is ten to thirty times slower than its machine.
+// It is not for a limit that the product promises.
+func HangsAfter(usual time.Duration) time.Duration {
+	if os.Getenv("SHUFFLEFAIR_TEST_EMULATED") != "" {
+		return 4 * usual
+	}
+	return usual
 }
 
 // Need calls Missing unless every tool is on the PATH.

@@ -10,6 +10,7 @@ The stages ran while a script stopped their processes, all together or one at a 
 | `TestAGrowingConnectionInPlacePassesEachQueueOfASwitch` | 1 of 6 with no stops, and 1 of 6 with them | **The product.** [Each burst of a paced writer lost its mark.](../in-place/first-probes-were-marked.md#the-mend-unmarked-every-burst) | The rule for marks |
 | `TestHostsShareProcessesInALargeCluster`, and the three that play a workload in place | 4 of 8 would have | One stall of over 100 ms voids `progress` in a run of 1 to 3 s, and the tests demanded that it be judged. | [A witness](#void-runs) |
 | Any eight tests of `test/blackbox` that start together | all, on two cores | Their clusters [never came up](#clusters-that-start-together). | One start for each two cores |
+| `test/kernels/run` | both kernels, on two cores | The emulated tests had [the two minutes of native ones](#emulated-kernels). | Eight minutes in the emulator |
 
 ## Void runs
 
@@ -30,3 +31,9 @@ CI gives the stage four cores, so it had a margin of under two.
 | Also, only one cluster starts for each two cores | 16 pass |
 
 The profile also showed that each start of the program spent 10 of its 34 ms on regular expressions, to find the terms that its help must define. It now compares words.
+
+## Emulated kernels
+
+A test in place is taken to hang after two minutes, and so is a cluster's start. Under QEMU, `TestBothDirectionsAreScheduledAndCounted` took 69 and 76 s on Linux 6.12 in two runs of CI, with every core busy.
+So a machine 1.6 times slower would have failed. On two cores with stops, 6.1 ran out of time in the middle of a transfer, and 6.12's verifier had not let the agents start.
+These tests demand only that nothing is too fast, and that counts are right. In the emulator both guards are now four times as long. In the same conditions the tests then passed, in 55 to 175 s each.

@@ -81,7 +81,7 @@ func newTestbed(t testing.TB, s setup) *testbed {
 	if t, isTest := t.(*testing.T); isTest {
 		t.Parallel()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.HangsAfter(3*time.Minute))
 	t.Cleanup(cancel)
 	s.links.Hosts = storeHost + 1
 	b := &testbed{TB: t, ctx: ctx, capacity: max(s.capacity, 80*coflow.Mbps), network: must(netns.New(s.links))}
@@ -107,7 +107,7 @@ func newTestbed(t testing.TB, s setup) *testbed {
 		hosts++
 	}
 	b.Cluster = cluster.ForTest(t, cluster.Options{
-		Hosts: hosts, Members: 1, Capacity: b.capacity, Network: b.network, Settings: settings,
+		Hosts: hosts, Members: 1, Capacity: b.capacity, Network: b.network, Settings: settings, StartWithin: testenv.HangsAfter(2 * time.Minute),
 		Tenants: []config.Tenant{{Name: cluster.DefaultTenant, Weight: 1}, {Name: "etl", Weight: 1}, {Name: "bi", Weight: 1}},
 		Edit: func(c *config.Cluster) {
 			c.TunnelPorts, c.InPlace = inPlace.UnclaimedPorts, inPlace
