@@ -74,9 +74,7 @@ func TestEachCoflowOfASmallCrowdMovesEachSecond(t *testing.T) {
 // A segment for each is more than the port carries in a second.
 func TestEachCoflowOfACrowdMovesEachSecond(t *testing.T) {
 	if !testenv.ExpectedToFail(t, testenv.Bug{ID: "T91", Symptom: "coflows stood still for over 1 s", Parallel: true}) {
-		b := newSlowTestbed(t)
-		b.byClock = true
-		b.expectCrowdToMove(2 * crowd)
+		newSlowTestbed(t).expectCrowdToMove(2 * crowd)
 	}
 }
 
@@ -176,6 +174,10 @@ func TestAWideShareIsPaidBesideACrowdWithJumboFrames(t *testing.T) {
 
 func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	testenv.Long(t)
+	alone(t, giveACrowdTheFloor)
+}
+
+func giveACrowdTheFloor(t *testing.T) {
 	const span = 5 * time.Second
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
 	watches := b.startCrowd(300, 0, 1)
@@ -190,12 +192,6 @@ func TestACrowdGetsTheFloorWhileItsAgentIsDown(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	before, began := total(), time.Now()
 	time.Sleep(span)
-	floor := capacity * floorOfPort
-	got, took := total()-before, since(began)
-	had := stallsSoFar().atFloor().had(took)
-	part := got / float64(floor.Over(had))
-	t.Logf("the connections got %.0f%% of the floor, in the %v that the machine had of %v", 100*part, had, took.length())
-	if part < 0.9 {
-		t.Error("that is under 90%")
-	}
+	got := total() - before
+	b.expectFloor(capacity*floorOfPort, coflow.Bytes(got), since(began))
 }

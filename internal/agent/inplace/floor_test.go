@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,15 @@ func rateOf(streams ...*stream) float64 {
 	began, before := time.Now(), total()
 	time.Sleep(time.Second)
 	return float64(total()-before) / float64(capacity.Over(time.Since(began)))
+}
+
+// expectFloor wants 90% of a floor to have arrived in a stretch. The floor is paid a little ahead, so short stalls cost it nothing.
+func (b *testbed) expectFloor(floor coflow.Rate, got coflow.Bytes, in stretch) {
+	b.Helper()
+	had := slices.DeleteFunc(stallsSoFar(), func(s stretch) bool { return s.length() < 10*time.Millisecond }).had(in)
+	part := float64(got) / float64(floor.Over(in.length()))
+	summary := fmt.Sprintf("%.0f%% of the floor arrived, and 90%% must; the machine had %v of %v", 100*part, had, in.length())
+	b.judge(part >= 0.9, float64(got) >= 0.9*float64(floor.Over(had)), summary)
 }
 
 // awaitRate waits for a second in which some streams get a part of a port that lies in a range.
@@ -219,14 +229,9 @@ func TestAConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 			began, before := time.Now(), tcpInfo(to).Bytes_received
 			time.Sleep(time.Second)
 			got, took := tcpInfo(to).Bytes_received-before, since(began)
-			had := stallsSoFar().atFloor().had(took)
-			part := float64(got) / float64(capacity.Over(had))
-			t.Logf("it got %.3f of the port, in the %v that the machine had of %v", part, had, took.length())
-			if part < 0.9*floorOfFlow {
-				t.Error("that is under 90% of the floor")
-			}
 			b.expectLoadsUnder(floorOfFlow * withSignals)
 			b.finish(s)
+			b.expectFloor(capacity*floorOfFlow, coflow.Bytes(got), took)
 		})
 	}
 }

@@ -60,7 +60,6 @@ type testbed struct {
 	servers []net.Listener
 
 	firstWrites sync.Map // See timedListener.
-	byClock     bool     // Short stalls of the machine excuse no gap, so they cannot make a known bug pass.
 }
 
 // running bounds how many testbeds run at once. They mostly wait.

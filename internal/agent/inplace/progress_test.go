@@ -204,10 +204,8 @@ func (b *testbed) expectNoStall(longest []waits) {
 		byClock, had := longest[i].worst(stalls)
 		worstByClock, worst = max(worstByClock, byClock), max(worst, had)
 	}
-	b.Logf("the longest stall took %v, or %v of the machine's time", worstByClock, worst)
-	if worst >= time.Second {
-		b.Error("that is a second or more")
-	}
+	summary := fmt.Sprintf("the longest stall took %v, or %v of the machine's time, and must be under a second", worstByClock, worst)
+	b.judge(worstByClock < time.Second, worst < time.Second, summary)
 }
 
 // fetchAsCoflow downloads from serveNoise on a new connection, until it has all or the context ends.

@@ -68,6 +68,10 @@ func TestASqueezedConnectionGetsItsTenantsShare(t *testing.T) {
 // The cluster lists thousands of hosts, of which two run. That once left the connection a small send buffer (T152).
 func TestOneConnectionGetsAWideShareOfAFastPort(t *testing.T) {
 	testenv.Long(t)
+	alone(t, giveOneConnectionAWideShare)
+}
+
+func giveOneConnectionAWideShare(t *testing.T) {
 	const fast, span = 10_000 * coflow.Mbps, 4 * time.Second
 	settings := coflow.DefaultSettings()
 	settings.Slice = 0.4

@@ -99,26 +99,25 @@ func (b *testbed) expectProgress(watches []*gapWatch, during func()) {
 	stolen, stallOfACore := stalls.within(since(began))
 	stall = max(stall, stallOfACore)
 	var gaps []time.Duration
-	late := 0
+	var late, lateByClock int
 	for _, w := range all {
 		byClock, had := w.worst(stalls)
 		gaps = append(gaps, byClock)
-		if had > time.Second || b.byClock && byClock > time.Second {
+		if byClock > time.Second {
+			lateByClock++
+		}
+		if had > time.Second {
 			late++
 		}
 	}
 	slices.Sort(gaps)
 	ms := func(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
 	summary := fmt.Sprintf("%d of %d coflows stood still for over 1 s; the median's longest gap was %v and the worst %v; the machine stalled for at most %v, and for %v in all",
-		late, len(gaps), ms(gaps[len(gaps)/2]), ms(gaps[len(gaps)-1]), ms(stall), ms(stolen))
-	switch {
-	case stall > 100*time.Millisecond:
+		lateByClock, len(gaps), ms(gaps[len(gaps)/2]), ms(gaps[len(gaps)-1]), ms(stall), ms(stolen))
+	if stall > 100*time.Millisecond {
 		b.Skip("void: " + summary)
-	case late > 0:
-		b.Error(summary)
-	default:
-		b.Log(summary)
 	}
+	b.judge(lateByClock == 0, late == 0, summary)
 }
 
 // The largest receive buffer that a host allows decides the unit of its windows.

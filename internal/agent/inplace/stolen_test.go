@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A port cannot make up for time in which its machine did not run, since no 100 ms may exceed its capacity. So a test that asks
-// for a least rate or a longest wait counts only the time that the machine had. A process of its own measures the rest, with a
-// sleeper on each core. Those go before every agent and program, which therefore cannot earn an excuse by keeping the cores busy.
+// A port cannot make up for time in which its machine did not run, since no 100 ms may exceed its capacity. So if a test misses
+// a least rate or a longest wait by no more than that time, its run is void. A process of its own measures the time, with a sleeper
+// on each core. Those go before every agent and program, so only the hypervisor and the kernel can delay them.
 // See journal/bugs/tests/tests-on-stolen-cores.md.
 
 const (
@@ -109,15 +109,23 @@ func (all stalls) within(s stretch) (inAll, atOnce time.Duration) {
 	return inAll, atOnce
 }
 
-// atFloor keeps those that can cost a connection some of its floor, which is paid a little ahead.
-func (all stalls) atFloor() stalls {
-	return slices.DeleteFunc(all, func(s stretch) bool { return s.length() < 10*time.Millisecond })
-}
-
 // had is how much of a stretch the machine had.
 func (all stalls) had(s stretch) time.Duration {
 	lost, _ := all.within(s)
 	return s.length() - lost
+}
+
+// judge passes only what keeps its limit by the clock. A void run ends the test.
+func (b *testbed) judge(holdsByClock, holdsInMachinesTime bool, summary string) {
+	b.Helper()
+	switch {
+	case holdsByClock:
+		b.Log(summary)
+	case holdsInMachinesTime:
+		b.Skip("void: " + summary)
+	default:
+		b.Error(summary)
+	}
 }
 
 // waits are one reader's: the longest so far, and any others that may have broken the promise.
