@@ -55,6 +55,8 @@ Each direction is now billed by its receiver's ACKs, also those that arrive, and
 
 **XF1.** The agent gives all external connections the lower of the floor and the lowest cap in use, and the capped tenant's other connections fill the same tally. With a dead agent and one tenant busy at its cap of 10%, another tenant's download fell from 88% of the port to 0.2%.
 With no cap in use, on `b2bc9589`, it had 40%. A mend needs a mark on each capped account, and the two tallies that [the other connections have](../decisions/caps-at-the-floor.md). The test is `TestACapLowersNoOtherTenantsFloor`.
+It has since been mended so. The agent marks each account whose tenant has no cap, and the others draw on the capped lanes' tally as well. A user with no account may be of any tenant, so it must share the cap, or a new cgroup would escape one.
+The test had such a user, and now has it connect once before the kill. `TestADeadAgentsHostKeepsItsCapAlsoForANewUser` checks the other side.
 
 **XF2.** The off switch reaches a dead agent's host in a signal, and a server with no agent sends none. A capped download stayed at 4% of the port. With one connection to another agent, all ran free. The test is `TestTheOffSwitchReachesADeadAgentsHostWithOnlyExternalConnections`.
 

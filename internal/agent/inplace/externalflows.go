@@ -143,7 +143,7 @@ func (x *externalFlows) renewHeartbeat(unheld bool) {
 	s := x.service
 	_, x.capacity = s.locked.Core().Terms()
 	x.isUnheld = unheld
-	x.kernel.Heartbeat(s.renewedAt+heartbeat, x.capacity, min(s.floor.Port, s.floor.Capped))
+	x.kernel.Heartbeat(s.renewedAt+heartbeat, x.capacity, s.floor)
 }
 
 // review bills each account, and finds those that have run up a debt or have gone idle.
@@ -162,6 +162,7 @@ func (x *externalFlows) review() {
 		}
 		if a.isKnown {
 			x.bill(a, delivered)
+			a.SetCapped(a.Number == 0 || s.locked.Core().Kernel.HasCap(a.Source.Tenant))
 		}
 		a.isKnown = true
 		a.ForgetCrowds()

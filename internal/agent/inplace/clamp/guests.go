@@ -35,7 +35,7 @@ type Lodging struct {
 	Pins string
 	// Maps are "slot_numbers", whose keys are the connections that are held here, "cluster" and "agents".
 	Maps map[string]*ebpf.Map
-	// Offsets say where the value of "agents" has its fields. The secret is 0 once the programs have retired. The floor's tally
+	// Offsets say where the value of "agents" has its fields. The secret is 0 once the programs have retired. The floor's tallies
 	// and its total are those of the egress port, and the ingress port's lie one stride further on.
 	Offsets map[string]uintptr
 }
@@ -47,11 +47,12 @@ func (k *Kernel) Lodging() Lodging {
 		maps[name] = k.loaded.Maps[name]
 	}
 	return Lodging{Pins: k.pins, Maps: maps, Offsets: map[string]uintptr{
-		"secret_at":    unsafe.Offsetof(k.agent.Secret),
-		"unheld_at":    unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld),
-		"tally_at":     unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Tally),
-		"paid_at":      unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Paid),
-		"floor_stride": unsafe.Sizeof(k.agent.FloorPorts[0]),
+		"secret_at":       unsafe.Offsetof(k.agent.Secret),
+		"unheld_at":       unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld),
+		"tally_at":        unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Tally),
+		"capped_tally_at": unsafe.Offsetof(k.agent.CappedPorts) + unsafe.Offsetof(k.agent.CappedPorts[0].Tally),
+		"paid_at":         unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Paid),
+		"floor_stride":    unsafe.Sizeof(k.agent.FloorPorts[0]),
 	}}
 }
 

@@ -230,6 +230,15 @@ func (a *Account) Billed() coflow.Bytes { return coflow.Bytes(atomic.LoadUint64(
 // SetBilled notes how many of the delivered bytes need no more billing.
 func (a *Account) SetBilled(n coflow.Bytes) { atomic.StoreUint64(&a.shared.Billed, uint64(n)) }
 
+// SetCapped says whether the owner's tenant has a cap. Until the first call the floor assumes so.
+func (a *Account) SetCapped(capped bool) {
+	var isUncapped uint64
+	if !capped {
+		isUncapped = 1
+	}
+	atomic.StoreUint64(&a.shared.IsUncapped, isUncapped)
+}
+
 // Retire has an idle account's connections open another when they next move. Packets that are under way may still add to it.
 func (k *Kernel) Retire(a *Account) {
 	var number uint32
@@ -251,5 +260,6 @@ func (a *Account) IsRetired() bool { return stateOf(a.shared) == bpfAccountState
 func (k *Kernel) Free(a *Account) {
 	delete(k.accounts, a.Number)
 	clearPurses(a.shared)
+	a.SetCapped(true)
 	atomic.StoreUint32(&a.shared.State, uint32(bpfAccountStateFREE))
 }

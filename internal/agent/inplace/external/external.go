@@ -34,6 +34,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // pinPrefix starts the name of each of the package's own maps, and of the directory that names their layout.
@@ -156,11 +157,12 @@ func removePins(directory string) (err error) {
 	return err
 }
 
-// Heartbeat says that the agent deals windows until some time. From then on the kernel pays so many bytes in each
-// lane.FloorWindow, each way, less what it pays to other connections.
-func (k *Kernel) Heartbeat(until coflow.Time, capacity coflow.Rate, floor coflow.Bytes) {
+// Heartbeat says that the agent deals windows until some time. From then on the kernel pays the floor's Port and
+// Capped, less what it pays to other connections.
+func (k *Kernel) Heartbeat(until coflow.Time, capacity coflow.Rate, floor lane.Floor) {
 	atomic.StoreUint32(&k.terms.Rate, uint32(max(capacity.Over(time.Millisecond), 1)))
-	atomic.StoreUint64(&k.terms.Floor, uint64(floor))
+	atomic.StoreUint64(&k.terms.Floor, uint64(floor.Port))
+	atomic.StoreUint64(&k.terms.Capped, uint64(floor.Capped))
 	atomic.StoreUint64(&k.terms.Expires, uint64(until))
 }
 

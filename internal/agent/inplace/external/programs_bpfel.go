@@ -21,6 +21,7 @@ type bpfAccount struct {
 	Generation uint32
 	Delivered  uint64
 	Billed     uint64
+	IsUncapped uint64
 	Purses     [2]bpfPurse
 }
 
@@ -104,14 +105,16 @@ type bpfPurse struct {
 }
 
 type bpfTerms struct {
-	_           structs.HostLayout
-	Expires     uint64
-	Floor       uint64
-	Rate        uint32
-	Life        uint32
-	Tallies     [2][64]uint64
-	NextAccount uint32
-	Escaped     uint32
+	_             structs.HostLayout
+	Expires       uint64
+	Floor         uint64
+	Capped        uint64
+	Rate          uint32
+	Life          uint32
+	Tallies       [2][64]uint64
+	CappedTallies [2][64]uint64
+	NextAccount   uint32
+	Escaped       uint32
 }
 
 type bpfWaiter struct {
@@ -151,6 +154,7 @@ const (
 	bpfProgOnIngress          = "on_ingress"
 	bpfProgOnIngressIp        = "on_ingress_ip"
 	bpfProgServe              = "serve"
+	bpfVarCappedTallyAt       = "capped_tally_at"
 	bpfVarFloorStride         = "floor_stride"
 	bpfVarPaidAt              = "paid_at"
 	bpfVarSecretAt            = "secret_at"
@@ -226,11 +230,12 @@ type bpfMapSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfVariableSpecs struct {
-	FloorStride *ebpf.VariableSpec `ebpf:"floor_stride"`
-	PaidAt      *ebpf.VariableSpec `ebpf:"paid_at"`
-	SecretAt    *ebpf.VariableSpec `ebpf:"secret_at"`
-	TallyAt     *ebpf.VariableSpec `ebpf:"tally_at"`
-	UnheldAt    *ebpf.VariableSpec `ebpf:"unheld_at"`
+	CappedTallyAt *ebpf.VariableSpec `ebpf:"capped_tally_at"`
+	FloorStride   *ebpf.VariableSpec `ebpf:"floor_stride"`
+	PaidAt        *ebpf.VariableSpec `ebpf:"paid_at"`
+	SecretAt      *ebpf.VariableSpec `ebpf:"secret_at"`
+	TallyAt       *ebpf.VariableSpec `ebpf:"tally_at"`
+	UnheldAt      *ebpf.VariableSpec `ebpf:"unheld_at"`
 }
 
 // bpfObjects contains all objects after they have been loaded into the kernel.
@@ -282,11 +287,12 @@ func (m *bpfMaps) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfVariables struct {
-	FloorStride *ebpf.Variable `ebpf:"floor_stride"`
-	PaidAt      *ebpf.Variable `ebpf:"paid_at"`
-	SecretAt    *ebpf.Variable `ebpf:"secret_at"`
-	TallyAt     *ebpf.Variable `ebpf:"tally_at"`
-	UnheldAt    *ebpf.Variable `ebpf:"unheld_at"`
+	CappedTallyAt *ebpf.Variable `ebpf:"capped_tally_at"`
+	FloorStride   *ebpf.Variable `ebpf:"floor_stride"`
+	PaidAt        *ebpf.Variable `ebpf:"paid_at"`
+	SecretAt      *ebpf.Variable `ebpf:"secret_at"`
+	TallyAt       *ebpf.Variable `ebpf:"tally_at"`
+	UnheldAt      *ebpf.Variable `ebpf:"unheld_at"`
 }
 
 // bpfPrograms contains all programs after they have been loaded into the kernel.
