@@ -108,11 +108,15 @@ func TestHundredsOfPooledConnectionsAllGoOn(t *testing.T) {
 	}
 	b.client(etl).expectHeld(1, 3*coflow.MB, b.capacity)
 	b.together(cap(pool), fetch)
+	discards := int64(0) // Go's client closes a sound connection if its own writer has waited 50 ms for a core.
 	for range cap(pool) {
-		if dials := (<-pool).dials.Load(); dials != 1 {
-			t.Fatalf("a client has dialled %d times", dials)
+		c := <-pool
+		if dials := c.dials.Load(); dials > 1+c.discards.Load() {
+			t.Fatalf("a client has dialled %d times, and closed %d sound connections", dials, c.discards.Load())
 		}
+		discards += c.discards.Load()
 	}
+	t.Logf("the clients have closed %d sound connections", discards)
 	b.expectUsage("etl")
 }
 

@@ -268,24 +268,33 @@ type client struct {
 	downloaded atomic.Int64
 	uploaded   atomic.Int64 // in objects that the server has checked
 	dials      atomic.Int64
+	discards   atomic.Int64 // It has closed so many connections that had shown no error.
 }
 
 type countedConn struct {
 	net.Conn
-	moved *atomic.Int64
+	client  *client
+	isEnded atomic.Bool
 }
 
-func (c countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.moved.Add(int64(n))
+func (c *countedConn) count(n int, err error) (int, error) {
+	c.client.moved.Add(int64(n))
+	if err != nil {
+		c.isEnded.Store(true)
+	}
 	return n, err
 }
 
-func (c countedConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.moved.Add(int64(n))
-	return n, err
+func (c *countedConn) Close() error {
+	if !c.isEnded.Swap(true) {
+		c.client.discards.Add(1)
+	}
+	return c.Conn.Close()
 }
+
+func (c *countedConn) Read(p []byte) (int, error) { return c.count(c.Conn.Read(p)) }
+
+func (c *countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
 
 // A place calls a function in a network namespace.
 type place func(func() error) error
@@ -310,7 +319,7 @@ func (b *testbed) clientIn(enter place, user int, server netip.AddrPort) *client
 			conn, err = dialer.DialContext(ctx, "tcp", server.String())
 			return err
 		})
-		return countedConn{conn, &b.moved}, err
+		return &countedConn{Conn: conn, client: c}, err
 	}
 	c.http = &http.Client{Transport: transport}
 	b.Cleanup(transport.CloseIdleConnections)
