@@ -67,6 +67,7 @@ func (c *connection) bill() {
 	if !known || due <= 0 && !b.InDoubt {
 		return
 	}
+	c.saveEndsOfParts()
 	if b.InDoubt && due > 0 {
 		c.service.locked.Core().Book().NoteLoss()
 	} else if !b.InDoubt && (c.interception != notIntercepted || c.standingClaim() != nil) {

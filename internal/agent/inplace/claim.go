@@ -12,7 +12,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
-	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 const (
@@ -289,7 +288,7 @@ func (c *connection) add(t claimTerms, ticket coflow.Ticket) (*claim, error) {
 	}
 	s.claims[ticket.Tenant]++
 	cl := &claim{claimTerms: t, ticket: ticket, conn: c, closed: true, awaitsInbound: true, answered: make(chan struct{}), over: make(chan struct{})}
-	cl.ordinal, cl.Outbound, cl.part.inboundEnd = s.claimsAdded.Add(1), c.nextRuler(t), lane.Unlimited
+	cl.ordinal, cl.Outbound = s.claimsAdded.Add(1), c.nextRuler(t)
 	s.index(cl)
 	cl.holding = s.locked.Core().Connections.HoldRunning(s.locked.Now(), ticket) == nil
 	if t.isUnclaimed() {
@@ -489,7 +488,6 @@ func (cl *claim) abort(why error) {
 		c.inject(advertiseReceiveWindow) // If the other host has lost its socket, it answers this ACK with a reset.
 	}
 	cl.close()
-	cl.endPartIfAborted()
 	cl.answer(why)
 	cl.awaitsInbound = false
 	if cl.sender != nil {

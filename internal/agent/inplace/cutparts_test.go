@@ -117,6 +117,39 @@ func TestUsageHasOnceWhatACancelledClaimHadYetToSend(t *testing.T) {
 	}
 }
 
+// The judge's successor hears from no flow where the first claim's bytes end, since the server's agent stands still.
+func TestUsageHasNothingTwiceOfACancelledClaimThatARestartHasPartedFromTheNext(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const size = 10 * coflow.KB
+	for name, between := range map[string]coflow.Bytes{"at once": 0, "after unclaimed bytes": size} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			first, next, p := b.register(), b.register(), b.connect(0, 1)
+			b.claim(p, first)
+			must(p.server.Write(make([]byte, size))) // The claim lasts while these are unread.
+			if between > 0 {
+				b.check(b.caller(0).Release(b.ctx, p.claimFor(first)))
+				b.eventually("the server's host has heard of the release", func() bool { return b.metric(0, inboundFlows) == "2" })
+				must(p.server.Write(make([]byte, between)))
+				b.expectUsage(size+between, time.Minute)
+			}
+			b.claim(p, next)
+			must(p.server.Write(make([]byte, size)))
+			b.expectUsage(2*size+between, time.Minute)
+			resume := b.inject(fault.PauseAgent, 1)
+			restart := b.inject(fault.KillAgent, 0)
+			must(b.job.Cancel(b.ctx, first.ID, "the test wants it"))
+			must(io.CopyN(io.Discard, p.client, int64(2*size+between)))
+			p.close()
+			restart()
+			b.eventually("the judge has only the next claim's flow", func() bool { return b.metric(0, `port_flows{side="egress"}`) == "1" })
+			resume()
+			b.expectExactUsage(next, 2*size+between)
+		})
+	}
+}
+
 // claimSettled claims a connection for a coflow that is complete and has its exact count. Its hosts have never heard of it.
 func (b *testbed) claimSettled(p pair) client.Coflow {
 	cf := b.register()

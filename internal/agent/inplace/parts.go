@@ -8,6 +8,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -31,17 +32,17 @@ const (
 
 // A claimedPart is the part of a connection's bytes that one of its programs' claims has had. Those are its coflow's to count.
 type claimedPart struct {
-	inboundEnd coflow.Bytes // It is unlimited until the other host has said where the claim's bytes end.
-	isAborted  bool
-	isSettled  bool
-	acceptedAt coflow.Time // The judge was last known to have the other host's flow then.
+	hasUnsavedEnd bool // Its note lacks Inbound.Next.
+	isAborted     bool
+	isSettled     bool
+	acceptedAt    coflow.Time // The judge was last known to have the other host's flow then.
 }
 
 // An inboundOrigin says where the bytes begin that come to a claim's judge, and which mark counts them.
 type inboundOrigin struct {
 	Ruler ruler
 	Mark  coflow.FlowID
-	Next  *coflow.Bytes `json:",omitempty"` // A later claim's bytes begin at this offset.
+	Next  *coflow.Bytes `json:",omitempty"` // Bytes that are not the claim's begin at this offset, if not sooner.
 }
 
 // isOnBill reports whether the host that opened the claim's connection bills all its bytes that no coflow counts.
@@ -77,6 +78,14 @@ func (cl *claim) noteJudgesWord(delivered bool, why error) {
 	}
 }
 
+// checkOrigin refuses the flow of a host that has lost the claim, and has taken it up anew. That would count some bytes again.
+func (cl *claim) checkOrigin(h header) error {
+	if cl.Inbound != nil && cl.Inbound.Ruler != h.Ruler {
+		return refusal{detail: "the other host has lost its record of the claim, as after a reboot"}
+	}
+	return nil
+}
+
 // noteOrigin follows the header of an inbound flow. It reports whether the claim's note must have that.
 func (cl *claim) noteOrigin(h header) (isNew bool) {
 	isNew = cl.hasPart() && cl.Inbound == nil
@@ -86,34 +95,39 @@ func (cl *claim) noteOrigin(h header) (isNew bool) {
 	return isNew
 }
 
-// noteEndsOfParts follows the header of an inbound flow. Those of two claims may come in either order.
+// noteEndsOfParts goes by where later claims' inbound bytes begin, as their flows or their notes say.
 func (c *connection) noteEndsOfParts() {
-	for _, cl := range c.claims {
-		for _, later := range c.claims {
-			if in, r := cl.Inbound, later.receiver; cl.Serial < later.Serial && in != nil && r != nil {
-				if next := in.Ruler.offset(r.ruler.Start, r.ruler.Before); in.Next == nil || next < *in.Next {
-					in.Next = &next
-					cl.endPartIfAborted()
-				}
+	for _, later := range c.claims {
+		var start ruler
+		if later.Inbound != nil {
+			start = later.Inbound.Ruler
+		} else if later.receiver != nil {
+			start = later.receiver.ruler
+		} else {
+			continue
+		}
+		for _, cl := range c.claims {
+			if cl.Serial < later.Serial && cl.Inbound != nil {
+				cl.limitPart(cl.Inbound.Ruler.offset(start.Start, start.Before))
 			}
 		}
 	}
 }
 
-// endPartIfAborted stands in for the end that the claim's inbound flow will never tell.
-func (cl *claim) endPartIfAborted() {
-	if cl.part.isAborted && cl.saveEndOfPart() {
-		cl.part.inboundEnd = min(cl.part.inboundEnd, *cl.Inbound.Next)
+func (cl *claim) limitPart(end coflow.Bytes) {
+	if in := cl.Inbound; in.Next == nil || end < *in.Next {
+		in.Next, cl.part.hasUnsavedEnd = &end, true
 	}
 }
 
-// saveEndOfPart reports whether a later claim has shown one.
-func (cl *claim) saveEndOfPart() (isKnown bool) {
-	isKnown = cl.Inbound != nil && cl.Inbound.Next != nil && cl.hasPart()
-	if isKnown && cl.noteKey != 0 {
-		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+// saveEndsOfParts must come before any bytes beyond them are settled. The next agent may hear of no end, or of a later one.
+func (c *connection) saveEndsOfParts() {
+	for _, cl := range c.claims {
+		if cl.part.hasUnsavedEnd && cl.noteKey != 0 && cl.hasPart() {
+			cl.part.hasUnsavedEnd = false
+			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+		}
 	}
-	return isKnown
 }
 
 // followPart has the judge stand in for the other host, which ceases to count while it has no flow here.
@@ -149,7 +163,7 @@ func (cl *claim) awaitsRestOfPart(st clamp.State) bool {
 		return false
 	}
 	mayEndSooner := func(later *claim) bool { return later.Serial > cl.Serial && later.hasPart() && later.Inbound == nil }
-	return cl.outboundPart(st) < cl.Size || cl.Inbound != nil && (cl.inboundPart(st) < cl.part.inboundEnd || slices.ContainsFunc(c.claims, mayEndSooner))
+	return cl.outboundPart(st) < cl.Size || cl.Inbound != nil && (cl.inboundPart(st) < cl.inboundEnd() || slices.ContainsFunc(c.claims, mayEndSooner))
 }
 
 // hasPart reports whether the claim has bytes that its connection's bill must leave out, and has not settled.
@@ -172,10 +186,18 @@ func (cl *claim) inboundPart(st clamp.State) coflow.Bytes {
 	if cl.Inbound == nil {
 		return 0
 	}
-	if r := cl.receiver; r != nil && r.finished && r.ruler == cl.Inbound.Ruler { // An agent that has lost the claim measures from another start.
-		cl.part.inboundEnd = r.end()
+	return max(min(cl.Inbound.Ruler.offset(st.Received, st.ReceivedTotal), cl.inboundEnd()), 0)
+}
+
+// inboundEnd is unlimited until the claim's own flow, or a later claim's, has said where its bytes end.
+func (cl *claim) inboundEnd() coflow.Bytes {
+	if r := cl.receiver; r != nil && r.finished {
+		cl.limitPart(r.end())
 	}
-	return max(min(cl.Inbound.Ruler.offset(st.Received, st.ReceivedTotal), cl.part.inboundEnd), 0)
+	if cl.Inbound.Next == nil {
+		return lane.Unlimited
+	}
+	return *cl.Inbound.Next
 }
 
 // settlePart takes the claim's bytes off the bill for good.
@@ -196,9 +218,5 @@ func (cl *claim) settlePart() {
 	isUnknown := cl.Established && cl.Inbound == nil // Its note is an older release's.
 	c.setBill(clamp.Bill{Settled: b.Settled + outbound + inbound, LastClaim: cl.Serial, InDoubt: b.InDoubt || isUnknown})
 	cl.part.isSettled = true
-	for _, earlier := range c.claims { // The next agent will not hear where this one began.
-		if earlier.Serial < cl.Serial {
-			earlier.saveEndOfPart()
-		}
-	}
+	c.saveEndsOfParts()
 }

@@ -56,7 +56,9 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	if h.Brief {
 		s.locked.Core().Receiver.ExpectBrief(key)
 	}
-	r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
+	if err = cl.checkOrigin(h); err == nil {
+		r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
+	}
 	if err != nil {
 		cl.abort(err)
 		return err

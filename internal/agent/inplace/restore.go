@@ -133,6 +133,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	cl.part.isSettled = c.Bill().LastClaim == cl.Serial && c.State().Has(clamp.Intercepted)
 	c.service.locked.Core().Counts.MayBeUnnamed(c.service.locked.Now(), ticket)
 	cl.claimProgress = saved.claimProgress
+	c.noteEndsOfParts()
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {
 		c.service.cutOff[cl.name()] = errSocketLost

@@ -47,6 +47,18 @@ If the leader then says that the count is closed, the ledger gets a row of lost 
 
 An exact bill would need a note for each step of each such claim, for a case that only a task which outlives its job's seal can bring about.
 
+## The mend's own errors
+
+A second reader (a model) wrote random stories of claims, releases, cancels and faults on one connection. Three of its first few hundred billed bytes twice.
+
+| story | cause | rule |
+| --- | --- | --- |
+| A claim is unread, another follows, the judge restarts, and the first is cancelled. 30,000 of 20,000 bytes were billed. | The judge knew where the first ended only from a living flow. | It also goes by later claims' notes. |
+| The same, with unclaimed bytes in between: 50,000 of 30,000. We found this one by reading the first. | Those were billed by an end that no note had. | An end is saved before any bytes beyond it are settled. |
+| The server's host loses its kernel under a promised claim, and takes that up anew. | The claim ended with no abort, so no end applied. | The known end always applies, and the judge refuses a flow that measures from another start. |
+
+The last has no test of its own: only a story reaches it, in three runs of five.
+
 ## Wrong steps
 
 - The first cut dropped the programs' connection too. nftables 1.0.6 seems to merge `sport != A dport != A` into one comparison. The test now names the agents' ports.
