@@ -152,7 +152,7 @@ release-binary-%:
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(BUILD) -o dist/shufflefair-$* ./cmd/shufflefair
 
 # image needs no container engine. deploy/README.md says how to push the file.
-IMAGE ?= registry.example.com/shufflefair:$(or $(VERSION),0.4.0-dev)
+IMAGE ?= registry.example.com/shufflefair:$(or $(VERSION),0.4.0)
 ARCH ?= $(shell go env GOARCH)
 image:
 	GOOS=linux GOARCH=$(ARCH) $(BUILD) -o dist/shufflefair-linux-$(ARCH) ./cmd/shufflefair

@@ -1,5 +1,5 @@
 # `make image` needs no container engine, and is what the tests use. This is for pipelines that want a Dockerfile.
-# From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.4.0-dev .
+# From the repository's root: docker build -f deploy/Dockerfile -t shufflefair:0.4.0 .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -5,7 +5,7 @@
 
   <groupId>io.shufflefair</groupId>
   <artifactId>shufflefair-flink</artifactId>
-  <version>0.4.0-dev</version>
+  <version>0.4.0</version>
   <description>Makes each blocking exchange of an Apache Flink job a coflow.</description>
 
   <properties>

@@ -5,7 +5,7 @@
 
   <groupId>io.shufflefair</groupId>
   <artifactId>shufflefair-spark</artifactId>
-  <version>0.4.0-dev</version>
+  <version>0.4.0</version>
   <description>Carries Apache Spark's shuffle fetches through shufflefair's tunnels.</description>
 
   <properties>

@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the version of this tree. The changelog, the Spark plugin and the Python package give the same one.
-const Release = "0.4.0-dev"
+const Release = "0.4.0"
 
 // stamp is a version that a packager has set through the linker, with `make build VERSION=...`.
 var stamp string
