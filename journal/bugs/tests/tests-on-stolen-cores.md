@@ -34,12 +34,14 @@ The other stops the test's processes for 20 to 300 ms, 15% of the time.
 **The price.** A small miss on a noisy machine used to fail, and is now void, which Go shows as a skip. `progress` itself excuses only stalls of over 100 ms. On undisturbed cores 0 to 5% of the time is left out.
 
 With the spinners, the first four tests then passed 20 runs each. The small crowd was over 1 s by the clock in 4 of the 16 that no long stall voided, and the crowd of units in none of 17.
+With the final verdict and spinners on only two cores, none of 80 runs failed, but the crowd at the floor was void in 10 of its 20. Running four tests alone costs their stage about 30 s.
 
 ## What did not fail
 
 | tests | disturbed by | runs |
 | --- | --- | --- |
-| the other timed tests in place | spinners | 1 |
+| the other timed tests in place | spinners, with stalls of up to 200 and 400 ms | 2 |
+| the tests of exact counts and usage in place, under the race detector | spinners that take 10% | 5 |
 | all other tests in place | stops of all processes, or of one | 1 |
 | all of tunnels, `test/e2e`, and 71 packages of `race-others` | stops of all | 1 |
 | the 68 tests of tunnels that are new since 9e688bcb | stops of all or one | 5 |
