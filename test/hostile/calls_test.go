@@ -16,43 +16,38 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/consensus"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/record"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // X93. Bob asks for standing tickets as fast as he can, on a thousand connections, and reads the answers.
 func TestATenantsValidCallsDeposeNoLeader(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "1") // for the nodes
-	s := newSite(t, 3, 1, 100*coflow.Mbps)
-	leader, err := s.Leader(t.Context())
-	check(t, err)
-	var calls []byte
-	for id := range uint64(2000) {
-		calls = appendCall(calls, id+1, apiv1.CoflowServiceGetStandingTicketProcedure, nil, "Authorization", "Bearer "+s.Secrets.TenantTokens["bob"])
-	}
-	var conns []net.Conn
-	for range 1000 {
-		conn := s.toAPI(leader, framing)
-		check(t, conn.(*tls.Conn).Handshake())
-		conns = append(conns, conn)
-	}
-	s.keepsItsTerm(leader, func() {
-		for _, conn := range conns {
-			go func() { _, _ = io.Copy(io.Discard, conn) }()
-			go func() { _, _ = conn.Write(calls) }()
+	keepsItsTerm(t, func(s site, leader int) (flood func()) {
+		var calls []byte
+		for id := range uint64(2000) {
+			calls = appendCall(calls, id+1, apiv1.CoflowServiceGetStandingTicketProcedure, nil, "Authorization", "Bearer "+s.Secrets.TenantTokens["bob"])
+		}
+		var conns []net.Conn
+		for range 1000 {
+			conn := s.toAPI(leader, framing)
+			check(s.t, conn.(*tls.Conn).Handshake())
+			conns = append(conns, conn)
+		}
+		return func() {
+			for _, conn := range conns {
+				go func() { _, _ = io.Copy(io.Discard, conn) }()
+				go func() { _, _ = conn.Write(calls) }()
+			}
 		}
 	})
 }
 
 // X100. Bob does the same over HTTP/2.
 func TestATenantsValidCallsOverHTTP2DeposeNoLeader(t *testing.T) {
-	testenv.Long(t)
-	t.Setenv("GOMAXPROCS", "1") // for the nodes
-	s := newSite(t, 3, 1, 100*coflow.Mbps)
-	leader, err := s.Leader(t.Context())
-	check(t, err)
-	s.keepsItsTerm(leader, s.callsOverHTTP2(t.Context(), leader, 500))
+	keepsItsTerm(t, func(s site, leader int) (flood func()) { return s.callsOverHTTP2(s.t.Context(), leader, 500) })
 }
 
 // Whether or not the leader keeps its term, every coflow that ann was given must survive, and she must be served once bob stops.
@@ -110,9 +105,51 @@ func (s site) callsOverHTTP2(ctx context.Context, member, connections int) (star
 	}
 }
 
-// keepsItsTerm starts a flood, and fails if a term begins or the leader steps down within three seconds.
-func (s site) keepsItsTerm(leader int, flood func()) {
-	s.t.Helper()
+// keepsItsTerm demands that a leader leads through three seconds of a flood. A leader whose core is taken from it should be replaced,
+// so an election just after a long stall of the machine shows nothing, and a new cluster has to give the proof. Any other fails at once.
+func keepsItsTerm(t *testing.T, prepare func(s site, leader int) (flood func())) {
+	testenv.Long(t)
+	t.Setenv("GOMAXPROCS", "1") // for the nodes
+	testenv.Stalls()
+	for range 4 {
+		isVoid := false
+		t.Run("cluster", func(t *testing.T) {
+			s := newSite(t, 3, 1, 100*coflow.Mbps)
+			leader, err := s.Leader(t.Context())
+			check(t, err)
+			flood := prepare(s, leader)
+			if now, err := s.Leader(t.Context()); err == nil && now != leader {
+				isVoid = true
+				t.Log("the leader has changed before the flood")
+				return
+			}
+			if stillLed, lost := s.awaitElection(flood); lost {
+				stall := longestStallSince(stillLed.Add(-consensus.ElectionTimeout))
+				isVoid = stall > record.StallThreshold
+				if !isVoid {
+					t.Fail()
+				}
+				t.Logf("the leader has lost its term, and holds %d MB; a core stalled for %v", megabytes(s.MemberPID(leader)), stall)
+			}
+		})
+		if !isVoid {
+			return
+		}
+	}
+	t.Error("the machine has never run for three seconds without a stall")
+}
+
+func longestStallSince(since time.Time) (longest time.Duration) {
+	for from, length := range testenv.Stalls() {
+		if from.Add(length).After(since) {
+			longest = max(longest, length)
+		}
+	}
+	return longest
+}
+
+// awaitElection starts a flood, and reports whether a term begins or the leader steps down within three seconds, and when it last had not.
+func (s site) awaitElection(flood func()) (stillLed time.Time, lost bool) {
 	// A follower that doubts its leader for a moment logs it as new again, but in the same term.
 	elections := func() int {
 		var logs string
@@ -123,11 +160,14 @@ func (s site) keepsItsTerm(leader int, flood func()) {
 		slices.Sort(terms)
 		return len(slices.Compact(terms)) + strings.Count(logs, "no longer leading")
 	}
-	before := elections()
+	stillLed, before := time.Now(), elections()
 	flood()
 	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+		looked := time.Now()
 		if elections() > before {
-			s.t.Fatalf("the leader has lost its term after %v, and holds %d MB", time.Since(began), megabytes(s.MemberPID(leader)))
+			return stillLed, true
 		}
+		stillLed = looked
 	}
+	return stillLed, false
 }

@@ -30,6 +30,7 @@ import (
 
 func TestMain(m *testing.M) {
 	cluster.RunChild()
+	testenv.RunSleepers()
 	flag.Parse()
 	if testing.Short() {
 		os.Exit(m.Run())

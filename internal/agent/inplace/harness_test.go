@@ -36,7 +36,7 @@ var errNoNetwork = errors.New("scheduling in place needs root")
 func TestMain(m *testing.M) {
 	cluster.RunChild()
 	runGoBlock()
-	runSleepers()
+	testenv.RunSleepers()
 	if os.Geteuid() == 0 {
 		errNoNetwork = netns.Isolate()
 	}
@@ -111,7 +111,7 @@ func newTestbedOn(t *testing.T, links netns.Config, o cluster.Options) *testbed 
 		testenv.Missing(t, errNoNetwork)
 	}
 	if isTimed(t) {
-		sleepersLog()
+		testenv.Stalls()
 	}
 	t.Parallel()
 	bound := boundOf(t)

@@ -1,77 +1,16 @@
 package inplace_test
 
 import (
-	"bytes"
-	"fmt"
-	"io"
-	"math"
-	"os"
-	"os/exec"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // A port cannot make up for time in which its machine did not run, since no 100 ms may exceed its capacity. So if a test misses
-// a least rate or a longest wait by no more than that time, its run is void. A process of its own measures the time, with a sleeper
-// on each core. Those go before every agent and program, so only the hypervisor and the kernel can delay them.
+// a least rate or a longest wait by no more than that time, its run is void. testenv.Stalls measures the time.
 // See journal/bugs/tests/tests-on-stolen-cores.md.
-
-const (
-	sleepersArgument = "sleepers"
-	sleepersNap      = 2 * time.Millisecond
-	sleepersPriority = 2 // An agent's is 1 at most.
-)
-
-// runSleepers prints the cores' stalls until its input ends, if this process was started for that.
-func runSleepers() {
-	if len(os.Args) != 2 || os.Args[1] != sleepersArgument {
-		return
-	}
-	var cores unix.CPUSet
-	must(0, unix.SchedGetaffinity(0, &cores))
-	runtime.GOMAXPROCS(2*cores.Count() + 1) // None may wait for another.
-	for core, left := 0, cores.Count(); left > 0; core++ {
-		if cores.IsSet(core) {
-			left--
-			go sleepOn(core)
-		}
-	}
-	io.Copy(io.Discard, os.Stdin)
-	os.Exit(0)
-}
-
-func sleepOn(core int) {
-	runtime.LockOSThread()
-	var only unix.CPUSet
-	only.Set(core)
-	if unix.SchedSetaffinity(0, &only) != nil || unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: sleepersPriority}, 0) != nil {
-		return // An ordinary thread would take the test's own load for a stall.
-	}
-	for nap := unix.NsecToTimespec(int64(sleepersNap)); ; {
-		due := time.Now().Add(sleepersNap)
-		unix.Nanosleep(&nap, nil)
-		if late := time.Since(due); late > sleepersNap {
-			fmt.Println(due.UnixNano(), int64(late))
-		}
-	}
-}
-
-// sleepersLog starts the sleepers, which end with this process.
-var sleepersLog = sync.OnceValue(func() *os.File {
-	log := os.NewFile(uintptr(must(unix.MemfdCreate(sleepersArgument, unix.MFD_CLOEXEC))), sleepersArgument)
-	var pipe [2]int
-	must(0, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
-	input := os.NewFile(uintptr(pipe[0]), "pipe")
-	defer input.Close()
-	sleepers := exec.Command(must(os.Executable()), sleepersArgument)
-	sleepers.Stdin, sleepers.Stdout = input, log
-	must(0, sleepers.Start())
-	return log
-})
 
 // A stretch is one of time.
 type stretch struct{ from, to time.Time }
@@ -84,11 +23,8 @@ func (s stretch) length() time.Duration { return s.to.Sub(s.from) }
 type stalls []stretch
 
 func stallsSoFar() (all stalls) {
-	for line := range bytes.Lines(must(io.ReadAll(io.NewSectionReader(sleepersLog(), 0, math.MaxInt64)))) {
-		var from, late int64
-		if _, err := fmt.Sscan(string(line), &from, &late); err == nil {
-			all = append(all, stretch{time.Unix(0, from), time.Unix(0, from+late)})
-		}
+	for from, length := range testenv.Stalls() {
+		all = append(all, stretch{from, from.Add(length)})
 	}
 	slices.SortFunc(all, func(a, b stretch) int { return a.from.Compare(b.from) })
 	return all

@@ -11,6 +11,7 @@ The stages ran while a script stopped their processes, all together or one at a 
 | `TestHostsShareProcessesInALargeCluster`, and the three that play a workload in place | 4 of 8 would have | One stall of over 100 ms voids `progress` in a run of 1 to 3 s, and the tests demanded that it be judged. | [A witness](#void-runs) |
 | Any eight tests of `test/blackbox` that start together | all, on two cores | Their clusters [never came up](#clusters-that-start-together). | One start for each two cores |
 | `test/kernels/run` | both kernels, on two cores | The emulated tests had [the two minutes of native ones](#emulated-kernels). | Eight minutes in the emulator |
+| `TestATenantsValidCallsOverHTTP2DeposeNoLeader` | 1 of 2 | Our script had stopped the leader for 240 ms, so its followers were right to elect. One stolen core can do the same. | [A witness](#a-leader-whose-core-was-taken) |
 
 ## Void runs
 
@@ -37,3 +38,10 @@ The profile also showed that each start of the program spent 10 of its 34 ms on 
 A test in place is taken to hang after two minutes, and so is a cluster's start. Under QEMU, `TestBothDirectionsAreScheduledAndCounted` took 69 and 76 s on Linux 6.12 in two runs of CI, with every core busy.
 So a machine 1.6 times slower would have failed. On two cores with stops, 6.1 ran out of time in the middle of a transfer, and 6.12's verifier had not let the agents start.
 These tests demand only that nothing is too fast, and that counts are right. In the emulator both guards are now four times as long. In the same conditions the tests then passed, in 55 to 175 s each.
+
+## A leader whose core was taken
+
+The two tests of floods blamed any election on the flood. Now [sleepers in a process of their own](tests-on-stolen-cores.md) say whether a core stalled for over 100 ms just before it. The flood cannot delay those.
+If none did, the test fails at once. If one did, a new cluster has to give the proof, up to four in all. A pass still needs three seconds of flood with no election.
+A leader that changed while the connections were being opened had made the old tests flood a follower. That now needs a new cluster too.
+Stalls of all cores together, of up to 450 ms, caused no election in ten runs of each test. With the leader stopped for 400 ms on purpose, the test failed, unless a spinner had just taken a core.
