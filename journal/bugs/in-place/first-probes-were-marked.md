@@ -60,7 +60,7 @@ These are real runs, under the race detector. About 2,050 KB belong in the last 
 | --- | --- | --- |
 | until each backlog has moved | 452 to 1,963, in 12 runs | pass |
 | until it has first moved, or when it has stood still for 150 ms | 1,709 to 2,254, in 4 | 10000103 breaks `tenant_share` by 5.7 s |
-| **also when a new backlog has waited for 10 ms** | 2,011 to 2,086, in 17; in 8 of them the processes were stopped for a fifth of the time | pass |
+| **also when a new backlog has waited for 10 ms** | 2,011 to 2,086, in 20; in 10 of them the processes were stopped for a fifth of the time | pass |
 
 The last keeps more of the mend, since only a backlog that waits can be probed. But its pass of 10000103 may be chance. That seed has slices of 40 Mbps behind undeclared uplinks of 25, which is G83.
 The flow that fell short had no mark and never stood still after 60 s, and its rate sank steadily for four minutes. We did not trace what sank it. It also passes with the rule from before this entry.

@@ -45,3 +45,22 @@ The two tests of floods blamed any election on the flood. Now [sleepers in a pro
 If none did, the test fails at once. If one did, a new cluster has to give the proof, up to four in all. A pass still needs three seconds of flood with no election.
 A leader that changed while the connections were being opened had made the old tests flood a follower. That now needs a new cluster too.
 Stalls of all cores together, of up to 450 ms, caused no election in ten runs of each test. With the leader stopped for 400 ms on purpose, the test failed, unless a spinner had just taken a core.
+
+## What did not fail
+
+| under stops | runs |
+| --- | --- |
+| `runbench`, whole, with the mends of its tests | 4 |
+| `blackbox`, whole, after its mend | 1 |
+| `members`, `disks`, `streams`, `shaped` and `scale`, whole | 1 each |
+| `hostile`, but for the test above | 2 |
+| The files of `members`, `disks` (its counts) and `streams` that changed since 0.3.0 | 8, 6 and 15 |
+| `TestPollingKeepsThePromises` | 4 more |
+| The tests of stored releases | 5 more, and with the wall clock 3 and 45 days ahead |
+| `TestPromises` in `blackbox` | 11. Two were void for `progress`, and the others' longest stalls were 0.51 to 0.68 s. |
+| `TestAnUplinkIsNamedWhateverTheOperatorHasSaidOfIt` | 8. Seven took 11 to 16 s of their 120, and the first 73 s, on cores that four other runs shared. |
+
+So few runs cannot show a failure that comes once in a hundred.
+`TestPromises` once had a stall of 1.05 s, at a load of 130 to 220. That is still not traced. Its members' logs have the same bursts of abandoned handshakes as the clusters that never started, so its proxies were late too.
+
+A stop from outside is harsher than a hypervisor in one way: the kernel's timers and TCP go on. The script that stops processes needs a session of its own, or the kernel hangs up on a stopped test when its shell ends.
