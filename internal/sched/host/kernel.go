@@ -16,6 +16,7 @@ type Kernel struct {
 	budgets         [lane.Stages]lane.Budget
 	estimatedUplink coflow.Rate // as of the last FundFloor
 	funds           [2]floorFund
+	lateness        lateness
 	book            *laneBook
 	egress          *sendScheduler
 	ingress         *creditScheduler
@@ -114,6 +115,7 @@ func (k *Kernel) budget(now coflow.Time, stage lane.Stage) (b lane.Budget) {
 		}
 	default:
 		b, first = k.egress.gate.Lend(now, growsUntil, gate.NeedGrant, k.egress.lanes.held())
+		b.Reach = k.lateness.reach(k.terms.Capacity())
 	}
 	if first != nil {
 		if l := first.Owner.(end).common().lane; l != nil {

@@ -179,6 +179,8 @@ type Budget struct {
 	// It is valid until the next loan. Asks need no room, and have none.
 	Growth []coflow.Bytes
 	Bucket // Asks need no tokens.
+	// Reach is how many more of its written bytes a lane counts as Ready than its TCP would send soon. Only Send has this.
+	Reach coflow.Bytes
 
 	// The clock works out the Window for asks anew: it is Commitment, less the credit in hand and the asks that are younger than Patience.
 	Commitment coflow.Bytes

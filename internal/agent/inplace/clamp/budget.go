@@ -95,6 +95,7 @@ func (k *Kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget)
 			read.freeAt[i] = int64(from.FreeAt[i])
 		}
 	}
+	k.agent.Reach = uint32(min(budgets[lane.Send].Reach, math.MaxUint32))
 	atomic.StoreUint64(&k.agent.LendsUntil, uint64(until))
 	atomic.StoreUint64(&k.agent.StepsAt, uint64(budgets[lane.Send].Due))
 }

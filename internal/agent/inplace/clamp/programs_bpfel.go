@@ -97,7 +97,7 @@ type bpfAgent struct {
 	Connections uint32
 	NextSlot    uint32
 	Rung        uint32
-	Unused      uint32
+	Reach       uint32
 	Changed     [512]uint64
 	Ports       [1024]uint64
 	NamedPorts  [1024]uint64

@@ -102,7 +102,8 @@ static __always_inline void measure(struct slot *slot, struct tcp_sock *tp)
 	slot->lanes.segment = (mss + unit - 1) & -unit;
 	__u64 rate = ((struct sock *)tp)->sk_pacing_rate >> 10, round_trip = tp->rtt_min.s[0].v;
 	__u64 span = REACH_MICROSECONDS + (round_trip < 1000000 ? round_trip : 0); // It is all ones until TCP has a sample.
-	slot->reach = least(LEAST_REACH + 2 * mss + (least(rate, MOST_REACH) * span >> 10), MOST_REACH);
+	struct agent *agent = find_agent();
+	slot->reach = least((agent ? (__u64)agent->reach : 0) + LEAST_REACH + 2 * mss + (least(rate, MOST_REACH) * span >> 10), MOST_REACH);
 	struct inet_connection_sock *icsk = (void *)tp;
 	slot->impatient = icsk->icsk_user_timeout || (icsk->icsk_backoff && tp->snd_una != tp->snd_nxt);
 	slot->mss = mss;

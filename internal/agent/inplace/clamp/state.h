@@ -238,7 +238,8 @@ struct agent {
 	__u64 has_pods;
 	__u32 secret[2];   // This marks the packets that the programs pass to each other.
 	__u32 connections, next_slot;
-	__u32 rung, unused;            // The bell has rung since the agent last looked.
+	__u32 rung;                    // The bell has rung since the agent last looked.
+	__u32 reach;                   // Each slot's is longer by this much.
 	__u64 changed[MAX_CONNS / 64]; // It has a bit for each slot that has news,
 	__u64 ports[65536 / 64];       // and this for each port whose connections the kernel intercepts.
 	__u64 named_ports[65536 / 64]; // A SYN-ACK from one of these names this host.
