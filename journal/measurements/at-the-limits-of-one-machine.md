@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Once the cores are full, connections in place collapse, and plain TCP only slows down. On an idle network a tiny shuffle takes six times as long as with plain TCP.** Neither is mended.
+**Once the cores are full, connections in place collapse, and plain TCP only slows down. On an idle network a tiny shuffle takes six times as long as with plain TCP.** The first was [traced and halved later](../decisions/a-host-that-cannot-fill-its-port.md).
 
 All runs had a machine of 32 cores to themselves, and [the manual's links](../../docs/performance.md#against-plain-tcp). A figure in brackets lost over 2% of its time to the hypervisor.
 

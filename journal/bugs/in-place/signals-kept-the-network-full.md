@@ -37,6 +37,22 @@ We did not run the second fix alone.
 **A sound connection was reset, too.** A promised claim has 2 s for the server's host to get a lost last ACK of the handshake. Each refusal makes the client send another ACK. On a slow path the 2 s were over before the first refusal came, and a refused promise resets its connection.
 Now a claim also gets twelve refusals, however long they take. We staged this one, and it fits the runs: the flows that failed first had no byte yet, and came from the slowest machine. No log gave the reason, so there may be others.
 
+**Looking for more resets.** These runs came after both mends. Only the leader was ever killed, and every flow's bytes were checked.
+
+| overload | checks of `exactly_once` | breaches |
+| --- | --- | --- |
+| `peak`, 160 hosts on 32 cores, a failover | 68,409 | 0 |
+| `peak`, 48 hosts on 4 cores, a failover | 7,085 | 0 |
+| `peak`, 32 hosts on 2 cores, fetching | 3,423 | 0 |
+| `peak`, 16 hosts on links of 30% of their capacity, with queues of 1 s at both ends | 1,195 | 0 |
+| `crowded`, 24 hosts of 5 Mbps on links of 15%, with such queues, fetching | 8,422 | **153**, and 180 of 292 coflows |
+| the same over plain TCP | | 175 of 292 coflows |
+
+**The resets of that last bed are Linux's own.** The first to fail were new connections, which got a reset one round trip after their handshake. A capture showed the server sending two SYN-ACKs with different sequence numbers for one SYN.
+Linux forgets a half-open connection if its host's own queue refuses the repeat of a SYN-ACK. The client's repeated SYN then begins another, and its ACK of the first is answered with a reset.
+That takes a round trip of over a second, and a full queue. One listener behind a queue of one byte, with no agent, forgot its handshake in the same way. The load then cancels the coflow, which resets its other connections. We traced only the first dozen failures.
+It also fits the runs on 252 hosts, whose first failures had no byte yet. Giving SYN-ACKs the signals' priority did not end the resets on this bed, and was dropped. The one breach on 160 hosts did not recur, and stays untraced.
+
 **What we did not choose.**
 
 - *Links that outlast a long delay,* with `TCP_RTO_MAX_MS` in place of a time-out of 1.5 s. That would end the dials altogether. It needs Linux 6.15, and the floor, claims and hang-ups all take a link's end for their sign.
