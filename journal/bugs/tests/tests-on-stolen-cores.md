@@ -58,3 +58,5 @@ Spark, Dask and Flink were not disturbed. They had passed at the load of 200.
 ## CI's time
 
 `race-in-place` took 1,171 s of a run's 1,431, and outlasted every other stage by 70. A second stage now has a fifth of its tests. In a model of the runner that gains 35 s, and the rest is bound by area.
+
+The next run passed in 1,447 s, with one more stage, and the two halves took 908 and 322 s. `kernels` then ended 45 s after all else, so it now starts before three shorter stages. That order has not been timed.
