@@ -64,3 +64,6 @@ So few runs cannot show a failure that comes once in a hundred.
 `TestPromises` once had a stall of 1.05 s, at a load of 130 to 220. That is still not traced. Its members' logs have the same bursts of abandoned handshakes as the clusters that never started, so its proxies were late too.
 
 A stop from outside is harsher than a hypervisor in one way: the kernel's timers and TCP go on. The script that stops processes needs a session of its own, or the kernel hangs up on a stopped test when its shell ends.
+
+**The thinnest margin that is left** is in `TestAHiddenLeaderHandsOverInTime`, in `test/disks`. Under stops its twelve handovers took 3.0 to 3.8 s, and it allows 4.5.
+It also reads its clock only after `nft` has removed the firewall, which is no part of a handover. It has not been seen to fail, and is unchanged.
