@@ -804,6 +804,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [LB2: An unanswered claim left bytes unbilled](counts/an-unanswered-claim-left-bytes-unbilled.md)
 - 2027-01-10 [MB1: An aborted claim had two ends, and a settled coflow's bytes went unseen](counts/an-aborted-claim-had-two-ends.md)
 - 2027-01-10 [A kill took a finished claim's count](counts/a-kill-took-a-finished-claims-count.md)
+- 2027-01-10 [An empty batch made a kernel's book look old](counts/an-empty-batch-made-a-book-look-old.md)
 - 2027-01-09 [VF9: Usage was counted twice across an upgrade](counts/usage-was-counted-twice-across-an-upgrade.md)
 - 2027-01-09 [U9: A download was counted only once its sender had named it](counts/a-download-waited-for-its-name.md)
 - 2027-01-09 [OE3: A full disk hung streams under an older leader](counts/a-full-disk-hung-streams-under-an-older-leader.md)

@@ -93,6 +93,9 @@ func (b *Book) Hear(l *wire.Lease) {
 	if !b.hasLease && b.used != nil { // They can now have a name, or will be sent with none.
 		b.version++
 	}
+	if !b.isConfirmed && l.NextUsed != 0 && b.owed { // See Save.
+		b.version++
+	}
 	b.hasLease, b.isConfirmed = true, l.NextUsed != 0
 	if !b.isConfirmed {
 		return
@@ -125,6 +128,7 @@ func (b *Book) Hear(l *wire.Lease) {
 func (b *Book) Version() uint64 { return b.version }
 
 // Save gives the bytes that are in no batch yet the name of the next. If that is sent too, the log takes only one of the two.
+// Even an empty batch is named before it is sent. A later agent would otherwise find a stranger in the log, and take its own book for old.
 func (b *Book) Save() Saved {
 	saved := Saved{b.version, b.after, slices.Clone(b.unlogged)}
 	logTakesNames := b.isConfirmed || b.after != 0 || len(b.unlogged) > 0 // Otherwise they may be sent with none.
@@ -132,7 +136,7 @@ func (b *Book) Save() Saved {
 	if logTakesNames {
 		next.Used = slices.Clone(b.used)
 	}
-	if len(next.Used)+len(next.Unanswered) > 0 && len(saved.Batches) < maxBatches {
+	if (len(next.Used)+len(next.Unanswered) > 0 || b.IsOwed()) && len(saved.Batches) < maxBatches {
 		saved.Batches = append(saved.Batches, next)
 	}
 	return saved

@@ -30,3 +30,30 @@ func TestADrainWaitsForItsBytesButNotForALaterTrickle(t *testing.T) {
 		}
 	}
 }
+
+// The first agent dies just after it has sent its empty first batch. The second bills some bytes, and hears no leader.
+func TestBillsOutliveAnAgentThatSentOnlyItsFirstBatch(t *testing.T) {
+	const earlier = 9
+	first := NewBook(1)
+	first.Restore(Saved{After: earlier})
+	kept := first.Keep()
+	first.Hear(&wire.Lease{UsedBy: earlier, NextUsed: 2})
+	if first.Version() != kept.Version { // A kernel takes each version before the next report.
+		kept = first.Keep()
+	}
+	var sent wire.Report
+	first.TakeUsed(&sent)
+
+	second := NewBook(2)
+	second.RestoreKept(kept)
+	second.AddUsed(0, "unheard", 1000)
+
+	third := NewBook(3)
+	third.RestoreKept(second.Keep())
+	third.Hear(&wire.Lease{UsedBy: sent.UsedBy, NextUsed: sent.UsedNumber + 1})
+	var r wire.Report
+	third.TakeUsed(&r)
+	if len(r.Used) != 1 || r.Used[0].Bytes != 1000 {
+		t.Errorf("the report has %+v, and 1000 bytes are unbilled", r.Used)
+	}
+}
