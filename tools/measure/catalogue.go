@@ -40,7 +40,7 @@ func simulations() []results.Run {
 			}
 		}
 	}
-	add("peak-2000", "peak --hosts 2000", "--threads 4", oneSeed, "default")
+	add("peak-2000", "peak --hosts 2000", "--threads 12", oneSeed, "default")
 	add("peak-400", "peak --hosts 400", "", oneSeed, baselines...)
 	add("peak-400", "peak --hosts 400", "", threeSeeds, "default")
 	for _, kind := range []string{"crowded", "habits"} {
@@ -113,9 +113,12 @@ func emulations() []results.Run {
 	const outside = "run w.jsonl --scale 125 --links 1 --queue 20ms --outside 2:1"
 	add("outside", "default", "lone --hosts 4", outside+" --headroom 0.03 --congestion cubic")
 	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
-	add("control-2000", "default", "", "control --agents 2000 --coflows 3000 --duration 10s")
-	add("control-storm", "default", "", "control --agents 2000 --coflows 3000 --duration 10s --report-every 10ms")
-	add("control-20000", "default", "", "control --agents 20000 --coflows 30000 --tenants 400 --duration 12s --failover")
+	control := func(agents int, fault string) string {
+		return fmt.Sprintf("control --agents %d --coflows %d --tenants %d --duration 12s %s", agents, agents*3/2, agents/50, fault)
+	}
+	add("control-2000", "default", "", control(2000, "--failover --planned"))
+	add("control-10000", "default", "", control(10000, "--failover"))
+	add("control-20000", "default", "", control(20000, "--rolling-restart"))
 	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100 --idle 0")
 	return runs
 }

@@ -36,14 +36,14 @@ var (
 		"leader_in":   "leader.messages_per_s",
 	}
 	controlFigures = map[string]string{
-		"in":              "messages_per_s",
-		"out":             "messages_out_per_s",
 		"leader_cores":    "leader_cores",
 		"all_cores":       "coordinator_cores",
 		"rss_mb":          "leader_rss_mb",
 		"register_p99_ms": "register_ms.p99",
 		"unsaved_p99_ms":  "unsaved_ms.p99",
-		"failover_ms":     "failover_ms",
+		"calm_p99_ms":     "register_outside_elections_ms.p99",
+		"seal_p99_ms":     "complete_ms.p99",
+		"longest_wait_ms": "longest_wait_ms",
 		"leases_expired":  "leases_expired",
 		"unfinished":      "unfinished",
 	}
