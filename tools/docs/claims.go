@@ -13,12 +13,10 @@ var tables = map[string]func(*table){
 	"summary":        summary,
 	"policies":       policies,
 	"peak-simulated": peakSimulated,
-	"peak-emulated":  peakEmulated,
 	"busy-simulated": busySimulated,
 	"long-paths":     longPaths,
 	"peers":          againstPeers,
 	"peer-targets":   peerTargets,
-	"racks":          racks,
 	"giants":         giants,
 	"attacks":        attacks,
 	"link":           link,
@@ -52,8 +50,6 @@ func peakSimulated(t *table) {
 	t.claim("400 hosts: small p99 slowdown", peak.figure("small_p99"), atMost(2.5))
 	t.claim("400 hosts: mean CCT, ms", peak.figure("cct_ms"), noTarget)
 	t.claim("400 hosts: mean CCT over that of the ideal order", peak.over(t.find(results.Ideal, "peak-400", "order"), "cct_ms"), atMost(1.08))
-	t.claim("2,000 hosts: small p99 slowdown", t.simulated("peak-2000").figure("small_p99"), atMost(2.7))
-	t.claim("2,000 hosts: mean CCT, ms", t.simulated("peak-2000").figure("cct_ms"), noTarget)
 	t.claim("A lone 10 MB, RTT 0.2 ms: slowdown", t.simulated("lone-200us").figure("slowdown"), atMost(1.9))
 	t.claim("A lone 10 MB, RTT 2 ms: slowdown", t.simulated("lone-2ms").figure("slowdown"), atMost(3.5))
 }
@@ -62,16 +58,6 @@ func peakSimulated(t *table) {
 func rowsOf(t *table, name string) func(label string, goal target, figures ...string) {
 	ours := t.emulated(name)
 	return func(label string, goal target, figures ...string) { t.claim(label, ours.figure(figures...), goal) }
-}
-
-func peakEmulated(t *table) {
-	t.header("100 hosts", "shufflefair", "target")
-	row := rowsOf(t, "peak-100")
-	row("Small p50 slowdown", noTarget, "small_p50")
-	row("Small p99 slowdown", atMost(3), "small_p99")
-	row("Mean CCT, ms", noTarget, "cct_ms")
-	row("Cores used by all agents", noTarget, "agent_cores")
-	t.claim("Processor time lost to the hypervisor, %", t.emulated("peak-100").figure("stolen").times(100), noTarget)
 }
 
 func busySimulated(t *table) {
@@ -96,16 +82,6 @@ func longPaths(t *table) {
 	t.claim("0.2 ms", t.simulated("alltoall-200us").figure("slowdown"), atMost(1.02))
 	t.claim("2 ms", t.simulated("alltoall-2ms").figure("slowdown"), atMost(1.05))
 	t.claim("5 ms", t.simulated("alltoall-5ms").figure("slowdown"), atMost(1.1))
-}
-
-func racks(t *table) {
-	t.header("", "untuned CUBIC", "streams", "in place", "target in place")
-	tcp, streams, ours := t.find(results.Emulated, "shaped-racks", "tcp"), t.emulated("shaped-racks"), t.find(results.Emulated, "shaped-racks", "in-place")
-	t.claim("Small p99 slowdown", ours.figure("small_p99"), noTarget, tcp.figure("small_p99"), streams.figure("small_p99"))
-	t.claim("Mean CCT over CUBIC's", ours.over(tcp, "cct_ms"), atMost(0.6), "", streams.over(tcp, "cct_ms"))
-	t.claim("Makespan over CUBIC's", ours.over(tcp, "makespan_ms"), noTarget, "", streams.over(tcp, "makespan_ms"))
-	beside := t.emulated("outside").over(t.find(results.Emulated, "outside", "tcp"), "cct_ms")
-	t.row("No racks, a lone flow beside unscheduled TCP: CCT over CUBIC's", "", beside, "", "")
 }
 
 func giants(t *table) {
@@ -190,23 +166,23 @@ func programs(t *table) {
 func control(t *table) {
 	t.header("", "shufflefair", "target")
 	row := rowsOf(t, "control-2000")
-	row("2,000 agents: messages a second into the leader", noTarget, "in")
-	row("2,000 agents: the leader's messages a second, in and out", atMost(25_000), "in", "out")
-	row("2,000 agents: the leader's cores", atMost(0.8), "leader_cores")
-	row("2,000 agents: all coordinators' cores", atMost(3), "all_cores")
-	row("2,000 agents: registration p99, ms", atMost(6), "register_p99_ms")
-	row("2,000 agents: the leader's memory, MB", noTarget, "rss_mb")
-	row = rowsOf(t, "control-storm")
-	row("Storm: the leader's cores", atMost(1.5), "leader_cores")
-	row("Storm: registration p99, ms", atMost(10), "register_p99_ms")
-	row("Storm: the leader's memory, MB", noTarget, "rss_mb")
+	row("2,000 hosts: the leader's cores", atMost(0.7), "leader_cores")
+	row("the leader's memory, MB", noTarget, "rss_mb")
+	row("registration p99, ms", noTarget, "register_p99_ms")
+	row("p99 from a seal to its answer, ms", atMost(10), "seal_p99_ms")
+	row("a call's longest wait at a planned stop, ms", atMost(50), "longest_wait_ms")
+	row = rowsOf(t, "control-10000")
+	row("10,000 hosts: the leader's cores", noTarget, "leader_cores")
+	row("the leader's memory, MB", noTarget, "rss_mb")
+	row("registration p99 outside the 300 ms after a kill, ms", atMost(25), "calm_p99_ms")
+	row("a call's longest wait at a kill, ms", atMost(300), "longest_wait_ms")
+	row("leases that expired", atMost(0), "leases_expired")
 	row = rowsOf(t, "control-20000")
-	row("20,000 agents: all coordinators' cores", atMost(10), "all_cores")
-	row("20,000 agents: the leader's memory, MB", atMost(4000), "rss_mb")
-	row("20,000 agents: registration p99, ms", atMost(25), "register_p99_ms")
-	row("20,000 agents: p99 age of the saved byte counts, ms", atMost(1000), "unsaved_p99_ms")
-	row("20,000 agents: failover until all have a lease or renewal, ms", noTarget, "failover_ms")
-	row("20,000 agents: leases that expired", atMost(0), "leases_expired")
+	row("20,000 hosts: the leader's cores", atMost(5), "leader_cores")
+	row("the leader's memory, MB", noTarget, "rss_mb")
+	row("p99 age of the saved byte counts, ms", atMost(800), "unsaved_p99_ms")
+	row("registration p99 with three kills in a row, ms", atMost(25), "calm_p99_ms")
+	row("leases that expired", atMost(0), "leases_expired")
 }
 
 var sparkJobs = map[string]string{

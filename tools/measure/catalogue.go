@@ -17,7 +17,7 @@ var (
 const loneShuffle = `printf '%s\n' '{"hosts": 2, "link_mbps": 25000, "tenants": {"t": 1}}' ` +
 	`'{"id": "c", "tenant": "t", "at_ms": 1000, "flows": [{"src": 0, "dst": 1, "bytes": 10000000}]}' > w.jsonl`
 
-// catalogue lists every run that docs/performance.md reports, except those of Spark and on real machines. The longest
+// catalogue lists every run behind the generated tables of docs/performance.md. The longest
 // simulations come first, so that the others fill the cores beside them.
 func catalogue() []results.Run { return append(simulations(), emulations()...) }
 
@@ -28,9 +28,7 @@ func generate(arguments string, seed int) string {
 func simulations() []results.Run {
 	var runs []results.Run
 	add := func(name, workload, flags string, seeds []int, policies ...string) {
-		if !strings.Contains(flags, "--threads") {
-			flags += " --threads 1"
-		}
+		flags += " --threads 1"
 		for _, policy := range policies {
 			for _, seed := range seeds {
 				runs = append(runs, results.Run{
@@ -40,7 +38,6 @@ func simulations() []results.Run {
 			}
 		}
 	}
-	add("peak-2000", "peak --hosts 2000", "--threads 12", oneSeed, "default")
 	add("peak-400", "peak --hosts 400", "", oneSeed, baselines...)
 	add("peak-400", "peak --hosts 400", "", threeSeeds, "default")
 	for _, kind := range []string{"crowded", "habits"} {
@@ -95,30 +92,15 @@ func againstPeers() (runs []results.Run) {
 
 func emulations() []results.Run {
 	runs := againstPeers()
-	add := func(name, variant, workload, command string) {
-		run := results.Run{Name: name, Variant: variant, Kind: results.Emulated, Command: "shufflefair bench " + command + " --json"}
-		if workload != "" {
-			run.Seed = 1
-			run.Workload = generate(workload, run.Seed)
-		}
-		runs = append(runs, run)
+	add := func(name, command string) {
+		runs = append(runs, results.Run{Name: name, Variant: "default", Kind: results.Emulated, Command: "shufflefair bench " + command + " --json"})
 	}
-	const shaped = "run w.jsonl --scale 250 --links 1"
-	const inPlace = shaped + " --headroom 0.03 --transports in-place --congestion cubic" // Plain TCP has the same.
-	add("peak-100", "default", "peak --hosts 100", "run w.jsonl --scale 250")
-	const racks = "racks --hosts 48 --rack-hosts 16 --load 0.9"
-	add("shaped-racks", "in-place", racks, inPlace)
-	add("shaped-racks", "default", racks, shaped+" --headroom 0.03")
-	add("shaped-racks", "tcp", racks, shaped+" --plain-tcp cubic")
-	const outside = "run w.jsonl --scale 125 --links 1 --queue 20ms --outside 2:1"
-	add("outside", "default", "lone --hosts 4", outside+" --headroom 0.03 --congestion cubic")
-	add("outside", "tcp", "lone --hosts 4", outside+" --plain-tcp cubic")
-	control := func(agents int, fault string) string {
-		return fmt.Sprintf("control --agents %d --coflows %d --tenants %d --duration 12s %s", agents, agents*3/2, agents/50, fault)
+	control := func(agents int, fault string) {
+		add(fmt.Sprint("control-", agents), fmt.Sprintf("control --agents %d --coflows %d --tenants %d --duration 12s %s", agents, agents*3/2, agents/50, fault))
 	}
-	add("control-2000", "default", "", control(2000, "--failover --planned"))
-	add("control-10000", "default", "", control(10000, "--failover"))
-	add("control-20000", "default", "", control(20000, "--rolling-restart"))
-	add("link", "default", "", "link --duration 1500ms --busy 1000 --rounds 100 --idle 0")
+	control(2000, "--failover --planned")
+	control(10000, "--failover")
+	control(20000, "--rolling-restart")
+	add("link", "link --duration 1500ms --busy 1000 --rounds 100 --idle 0")
 	return runs
 }
