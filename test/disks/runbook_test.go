@@ -129,10 +129,11 @@ func TestAHiddenLeaderHandsOverInTime(t *testing.T) {
 			other := s.members[(slices.Index(s.members, leader)+1)%3]
 			seen := len(s.log(other))
 			moved := eventually(15*time.Second, func() bool { return strings.Contains(s.log(other)[seen:], "new leader") })
-			took = append(took, time.Since(began).Round(100*time.Millisecond))
+			after := time.Since(began) // The firewall's removal waits for every core of the machine, and is no part of a handover.
+			took = append(took, after.Round(100*time.Millisecond))
 			_ = exec.Command("nft", "delete table ip hide").Run()
-			if !moved || time.Since(began) > 4500*time.Millisecond {
-				t.Errorf("%s: moved=%v after %v", rule, moved, time.Since(began))
+			if !moved || after > 4500*time.Millisecond {
+				t.Errorf("%s: moved=%v after %v", rule, moved, after)
 			}
 		}
 		t.Log(rule, took)

@@ -66,4 +66,4 @@ So few runs cannot show a failure that comes once in a hundred.
 A stop from outside is harsher than a hypervisor in one way: the kernel's timers and TCP go on. The script that stops processes needs a session of its own, or the kernel hangs up on a stopped test when its shell ends.
 
 **The thinnest margin that is left** is in `TestAHiddenLeaderHandsOverInTime`, in `test/disks`. Under stops its twelve handovers took 3.0 to 3.8 s, and it allows 4.5.
-It also reads its clock only after `nft` has removed the firewall, which is no part of a handover. It has not been seen to fail, and is unchanged.
+It used to read its clock only after `nft` had removed the firewall, which is no part of a handover. It now reads it first, with the same limit, and passed 20 runs on crowded cores.
