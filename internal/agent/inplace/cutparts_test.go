@@ -150,6 +150,24 @@ func TestUsageHasNothingTwiceOfACancelledClaimThatARestartHasPartedFromTheNext(t
 	}
 }
 
+// The server's agent stands still until the socket has ended and the first claim is cancelled. It then takes the promised one up.
+func TestUsageHasNothingTwiceOfAnAnswerToAPromiseThatFollowsACancelledClaim(t *testing.T) {
+	testenv.Long(t)
+	const size = 4 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	first, next, pool, p := b.register(), b.register(), b.openPool(), b.connect(0, 1)
+	pool.order(tunnel.OpClaim, p, first)
+	b.fetch(p, size)
+	resume := b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, next)
+	b.fetch(p, size)
+	p.close()
+	must(b.job.Cancel(b.ctx, first.ID, "the test wants it"))
+	b.eventually("the judge has heard of the end", func() bool { return b.metric(0, inboundFlows) == "0" })
+	resume()
+	b.expectExactUsage(next, 2*(requestSize+size))
+}
+
 // claimSettled claims a connection for a coflow that is complete and has its exact count. Its hosts have never heard of it.
 func (b *testbed) claimSettled(p pair) client.Coflow {
 	cf := b.register()

@@ -158,12 +158,15 @@ func (cl *claim) noteAbort(why error) {
 // awaitsRestOfPart reports whether an aborted claim has bytes yet to pass, which the other host may have counted or may still.
 func (cl *claim) awaitsRestOfPart(st clamp.State) bool {
 	c := cl.conn
+	mayEndSooner := func(later *claim) bool { return later.Serial > cl.Serial && later.hasPart() && later.Inbound == nil }
+	if cl.hasPart() && cl.Inbound != nil && slices.ContainsFunc(c.claims, mayEndSooner) { // That one's flow may come after the socket's end.
+		return true
+	}
 	goesOn := !st.Has(clamp.Gone) && !c.isHalfOpen && c.interception != notIntercepted
 	if !cl.hasPart() || !cl.hasTakenHold() || !goesOn || c.service.locked.Now() > max(cl.beganAt, cl.part.acceptedAt)+partPatience {
 		return false
 	}
-	mayEndSooner := func(later *claim) bool { return later.Serial > cl.Serial && later.hasPart() && later.Inbound == nil }
-	return cl.outboundPart(st) < cl.Size || cl.Inbound != nil && (cl.inboundPart(st) < cl.inboundEnd() || slices.ContainsFunc(c.claims, mayEndSooner))
+	return cl.outboundPart(st) < cl.Size || cl.Inbound != nil && cl.inboundPart(st) < cl.inboundEnd()
 }
 
 // hasPart reports whether the claim has bytes that its connection's bill must leave out, and has not settled.

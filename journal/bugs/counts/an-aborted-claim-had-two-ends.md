@@ -59,6 +59,10 @@ A second reader (a model) wrote random stories of claims, releases, cancels and 
 
 The last has no test of its own: only a story reaches it, in three runs of five.
 
+A fourth came some 500 stories later. The first claim is cancelled and its socket ends, while a promised one waits for a paused server. The judge settled the first at once, with all that had arrived.
+The server then took the second up, and counted its answer again: 12,200 of 8,200 bytes in a forced test. So a claim now waits for each later one's first flow or end, however long that takes and even with no socket.
+Its count waits for that silent server in any case.
+
 ## Wrong steps
 
 - The first cut dropped the programs' connection too. nftables 1.0.6 seems to merge `sport != A dport != A` into one comparison. The test now names the agents' ports.
