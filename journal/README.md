@@ -295,6 +295,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A thousand hosts in place, again](measurements/a-thousand-hosts-again.md)
 - 2027-01-10 [Ten seeds that missed a share, a floor or progress](measurements/ten-seeds-traced.md)
 - 2027-01-10 [The last flow of each small shuffle, and the ideal order on `habits`](measurements/the-last-flow-of-each-small-shuffle.md)
+- 2027-01-10 [The targets of 0.4.0](measurements/the-targets-of-0.4.0.md)
 - 2027-01-10 [The runs for 0.4.0](measurements/the-runs-for-0.4.0.md)
 - 2027-01-10 [At the limits of one machine](measurements/at-the-limits-of-one-machine.md)
 - 2027-01-10 [The small shuffle's path, step by step](measurements/the-small-shuffles-path-step-by-step.md)

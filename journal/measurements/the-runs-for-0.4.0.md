@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Against `9e688bcb`, `crowded`'s small p99 fell from 39 to 9.7, and its mean by a quarter. With real Spark, reads from a store meet their targets, but weights and the queries' tail miss theirs. Two attacks got worse.**
+**Against `9e688bcb`, `crowded`'s small p99 fell from 39 to 9.7, and its mean by a quarter. With real Spark, reads from a store meet their targets, but weights and the queries' tail miss theirs. Three attacks got worse.** [Every target has a verdict](the-targets-of-0.4.0.md).
 
 Every run had a machine of 32 virtual cores to itself, and a new one for each batch. [The manual](../../docs/performance.md) has the headline, the simulations, one link and the coordinators. This entry has all other runs.
 A figure in brackets lost over 2% of its time to the hypervisor. No promise broke unless it says so.
@@ -73,6 +73,7 @@ These are of `e609bcdd`, and the manual has each round. Five namespaces had link
 | --- | --- | --- |
 | A lone 10 MB in 20 flows, on 5 hosts | `042597a3` | 8.5; 8.6; 8.5 ms and 114 messages. CUBIC takes 1.7 ms, with the links' burst. |
 | An idle network, 50 KB and 10 MB | `042597a3` | 6.5 and 8.9 ms to the last byte. CUBIC takes 1.1 and 2.7. |
+| `BenchmarkNewConnections`, in fetches a second | `53a2220c` | One client of 64 KB: 505; 548; 532, against plain TCP's 1,783; 1,872; 1,773. Eight: 1,614; 1,628; 1,671 against 1,863. Eight of 1 MB: 119 against 120. A burst of 1,500 takes 0.61; 0.61; 0.54 s of the client's agent. |
 | 4 and 8 hosts of 25 Gbps | before and with `1d7dffc5` | [Their own entry](../decisions/a-host-that-cannot-fill-its-port.md) has all runs. The manual leaves out seed 7302 on 8 hosts, which lost 6 to 10%: (5,131) ms against CUBIC's (10,107). |
 | `peak --seed 11` on 160 hosts of 10 Mbps, with the leader killed | `47f8127f` | It collapses: (279 / 5,329). All coflows finished, and `exactly_once` held. **`progress` (23.8 s) and `tenant_share` broke. So did `service_rollback`,** by counts that were still withheld 3 s after the failover. |
 | 20,000 synthetic hosts and three kills | `47f8127f` | Calls waited (31.6; 27.1) s, and **211 coflows did not finish** in the first run. |
@@ -91,6 +92,27 @@ These are simulated in place at `242e8e57`, at 25 Gbps and with one seed. They a
 | a department of eight beside two teams; with weight 3 and a cap of 50% | 49.3:12.5:37.3; 47.4:14.7:36.2 | 50:12:37 |
 | eight teams' small shuffles beside one endless | 50.9:48.7 | 50:50 |
 | a minimum of 40% beside a swarm | 40.8 | at least 38 |
+
+These are of `b83ecc32`. With fair sharing, the production job takes 39.4 s, and the analysts' shuffles 4.8 s.
+
+| scenario | the job, s | the others' mean, s | small p99 |
+| --- | --- | --- | --- |
+| the production job at weight 1; 3; 9; with a minimum of 50% | 39.5; 22.3; 15.1; 19.8 | 6.1; 8.9; 9.5; 9.3 | 3.5; 3.2; 3.2; 3.4 |
+| a job among its tenant's shorter ones: normal; urgent; all urgent; in the background | 35.5; 19.8; 35.5; 35.5 | another tenant's: 1.9; 2.8; 1.9; 1.9 | 3.1; 3.0; 3.1; 3.0 |
+
+**So the rule meets in the simulator what real Spark misses.** The simulated job always has bytes waiting on every port. We guess that Spark's skewed job does not, and that its share needs longer than a second's lag to build up. That is not traced.
+
+## What the weights cost the attacks
+
+These are the worst class's mean slowdown over fair sharing's, in three seeds. The target is 1.5.
+
+| | `2c4800b1` | `242e8e57` | `b83ecc32` with `--share-lag 1h` |
+| --- | --- | --- | --- |
+| `twins` | 1.25; 1.45; 1.48 | 1.44; **2.55; 1.76** | not run; 1.45; 1.48 |
+| `incast` | **1.54; 1.64; 2.03** | **1.78; 2.62; 2.22** | not run |
+| `heavy-flood` | 0.22; 0.17; 0.37 | 0.80; 0.71; 0.95 | not run |
+
+In seed 2 of `twins`, the rule lowers the twins' mean slowdown from 8.2 to 7.5. It raises their neighbours' from 3.8 to 6.8 for large shuffles, and from 2.4 to 7.8 for mid-sized ones. Small ones keep 1.6. We found this after the last change to the product, and did not mend it.
 
 ## Figures that left the manual
 
