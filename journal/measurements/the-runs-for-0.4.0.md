@@ -114,6 +114,8 @@ These are the worst class's mean slowdown over fair sharing's, in three seeds. T
 
 In seed 2 of `twins`, the rule lowers the twins' mean slowdown from 8.2 to 7.5. It raises their neighbours' from 3.8 to 6.8 for large shuffles, and from 2.4 to 7.8 for mid-sized ones. Small ones keep 1.6. We found this after the last change to the product, and did not mend it.
 
+`peak` on 400 hosts has a mean CCT of 676 and 634 ms in seeds 1 and 2, where `2c4800b1` had 605 and 601. That fits the weights' known cost, but we did not run it without them. Strict Aalo and fair sharing gave the same figures as before. Runs that had not ended after 21 minutes were stopped, so the manual keeps `2c4800b1`'s for `ncdrf`.
+
 ## Figures that left the manual
 
 These are of releases before this one, and were not measured again.
