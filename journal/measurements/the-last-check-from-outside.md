@@ -3,7 +3,7 @@
 2027-01-10
 
 A reader who wrote none of the product ran [the outside audit](../../test/audit/README.md), and gave it stories for what only passing scripts had checked.
-In 21 full runs it found no wrong byte, no early ending, no wrong history and no wrong count that passed for exact. **Ten of them failed**, and one was void. [The list of promises](../../docs/promises.md) has the verdicts.
+In 22 full runs it found no wrong byte, no early ending, no wrong history and no wrong count that passed for exact. **Eleven of them failed**, and one was void. [The list of promises](../../docs/promises.md) has the verdicts.
 
 ## The release's code
 
@@ -22,11 +22,12 @@ These ran after the last full run of CI, three at a time, each on seven cores. T
 | `2674d8e3` | 64501 | busy cores | 36% | 73 | 8,872 | **failed**: 1 burst |
 | `2674d8e3` | 64502 | busy cores | 48% | 69 | 8,389 | **failed**: 2 bursts, and 4 counts stayed flagged |
 | `2674d8e3` | 64504 | busy cores | 37% | 89 | 11,397 | passed |
+| `8ee346ca` | 64415 | | 26% | 98 | 14,888 | **failed**: 5 refused opens, and 65 stalls of up to 1.2 s |
 
 All 46 stories passed with `AUDIT_IN_PLACE=1`, and all 35 without. The six of those 35 that are told alone had `2674d8e3`, and shared their cores with another. The rest had `b83ecc32`.
 So `make audit` passed, and failed in place. Ten passing seeds in place and five on busy cores were the goal, which is **missed**.
 
-Another reader's random stories of claims found wrong bills in the same hours, which this audit never met. It neither claims in a pool nor claims one connection twice. Their mends came after `2674d8e3`.
+Another reader's random stories of claims found wrong bills in the same hours, which this audit never met. It neither claims in a pool nor claims one connection twice. Their last mends came after `2674d8e3`. On `8ee346ca`, which has one of those, `bills` and three stories in place passed again.
 
 ## Counts on starved cores (XF5)
 
@@ -66,7 +67,7 @@ Of 46 stories on `204ebf9b`, `in-place-half-closed` and `in-place-restart` **fai
 | --- | --- |
 | Refused opens | The audit excuses 1 s from an agent's launch. These agents took longer to listen: 1.4 s in the case that we timed. No byte had been written, and each caller got an error. |
 | Old counts | All said that they were lower bounds. Judged by real failovers, as above, only one fell short, by 16,000 bytes, apart from those of A73. Those were read 0.7 s before the next leader was elected, so the promise's own T allows it. |
-| Stalls | In those that the reports list, the reader itself waited for a core for 43% or more of the time. We did not trace the agents. |
+| Stalls | In those that the reports list, the reader itself waited for a core for a fifth or more of the time. We did not trace the agents. |
 | Bursts | Streams' readers took 1.55 to 2.34 times their port in 100 ms, beyond what their own stalls of 7 to 91 ms excuse. At most 0.43 of it was both written and read in those windows, so bytes had waited somewhere. Whether a gate granted too much is **not traced**, and the record cannot show it. It looks like V2. |
 | Coflows that never ended | In two runs of seed 1, four streams from a host to itself succeeded 20 to 80 ms before its agent was killed and wiped, together with the leader. No record of them survived. That is the limit A73, which the audit does not excuse, so `make audit` can fail on a sound product. |
 | Counts that stayed flagged | An election that nobody injected came within a second of the ends that we read. |
@@ -97,4 +98,4 @@ The others are printed. Every check still decides a full run: a kept record with
 A short record lacks the material for some planted defects. So the short run demands only that one be caught as a wrong answer for each of its four promises.
 It passed 28 times of 28, two at a time on four cores, or on three with all its processes stopped at random. Its applications waited for a core for up to 61% of a run.
 
-A later run, on `8ee346ca`, **failed** `no_crash`: a paused application died of SIGHUP. The shell that had started the run in the background ended in that second, and Linux hangs up an orphaned process group that has a stopped member. So start a run that outlives its shell with `setsid`.
+A later run, on `8ee346ca`, **failed** `no_crash`: a paused application died of SIGHUP. The shell that had started the run in the background ended in that second, and Linux hangs up an orphaned process group that has a stopped member. So start a run that outlives its shell with `setsid`. Started so, it passed.
