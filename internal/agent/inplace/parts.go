@@ -80,7 +80,7 @@ func (cl *claim) noteJudgesWord(delivered bool, why error) {
 
 // checkOrigin refuses the flow of a host that has lost the claim, and has taken it up anew. That would count some bytes again.
 func (cl *claim) checkOrigin(h header) error {
-	if cl.Inbound != nil && cl.Inbound.Ruler != h.Ruler {
+	if in := cl.Inbound; in != nil && (in.Ruler != h.Ruler || in.Mark != h.Mark) { // If it has sent nothing since, only the mark is new.
 		return refusal{detail: "the other host has lost its record of the claim, as after a reboot"}
 	}
 	return nil

@@ -63,6 +63,9 @@ A fourth came some 500 stories later. The first claim is cancelled and its socke
 The server then took the second up, and counted its answer again: 12,200 of 8,200 bytes in a forced test. So a claim now waits for each later one's first flow or end, however long that takes and even with no socket.
 Its count waits for that silent server in any case.
 
+The fifth was the third again. A server that had lost its kernel took a claim up anew from a header that was sent again. It had sent nothing meanwhile, so it measured from the same start, and gave that claim the next one's 300,001 bytes too.
+Its mark's number is new, so the judge now compares that as well. Only story 1386 reaches this, in about one run of four.
+
 ## Wrong steps
 
 - The first cut dropped the programs' connection too. nftables 1.0.6 seems to merge `sport != A dport != A` into one comparison. The test now names the agents' ports.
