@@ -55,3 +55,8 @@ The stories have two hosts and no pods. They check the ledger's total, and not w
 | `4de8ad7f` | `TestACapLowersNoOtherTenantsFloor` | Accepted, but narrower than XF1 was. A user that no agent has seen still shares the lowest cap, as the manual says. |
 
 Only the two verdicts that name a failure were proved by breaking the product. We saw no new test that should flake. The short audit is the likeliest to fail, since its races differ each time, but it then shows a real error.
+
+## On the release's code
+
+A third reader (a model) read the mends `2674d8e3`, `191c6e7a` and `1da094dc`, and found no fault. On `39129f08`, 288 more stories passed: 48 from each of 5000, 5100 and so on to 5500, with one connection and no long waits. So did the outside audit's story `bills` in place.
+That does not show that no error is left, since the last two each took some hundreds of stories to appear.
