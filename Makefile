@@ -132,7 +132,7 @@ release:
 
 # test-upgrade takes a cluster from the last release to this checkout, under a running Spark application. Like test-install, it
 # is for a release, and needs this clone's history. Only root runs its half in place.
-RELEASED = 9e688bcb
+RELEASED = 4a697af4
 test-upgrade: build spark bin/$(RELEASED)
 	SHUFFLEFAIR_RELEASED=$(CURDIR)/bin/$(RELEASED) SHUFFLEFAIR_BINARY=$(CURDIR)/bin/shufflefair SHUFFLEFAIR_SPARK_JAR=$(CURDIR)/$(SPARK_JAR) \
 		$(GO_TEST) -count=1 -v ./internal/lab/spark -run Upgrade

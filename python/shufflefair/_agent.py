@@ -18,7 +18,7 @@ from . import _port
 T = TypeVar("T")
 
 # The range of protocols that this release speaks. The agent refuses one that it does not share.
-PROTOCOLS = "14"
+PROTOCOLS = "15"
 # The agent answers every call within a few seconds, even when no coordinator does.
 ANSWER_TIMEOUT = 15.0
 # It may wait for 45 s for a far agent that is alive but overloaded, before it accepts a connection.

@@ -18,7 +18,7 @@ final class Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
   /** The range of protocols that this release speaks. The agent refuses one that it does not share. */
-  private static final String PROTOCOLS = "14";
+  private static final String PROTOCOLS = "15";
 
   /** An agent that is away for this long is not merely restarting. */
   static final Duration RESTART = Duration.ofSeconds(5);
