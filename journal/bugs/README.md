@@ -287,6 +287,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A long host name cut the cause off a refusal](in-place/a-long-name-cut-a-refusals-cause-off.md)
 - 2027-01-10 [Unit probes had no slack](in-place/unit-probes-had-no-slack.md)
 - 2027-01-10 [A boot's first agent could die before its kernel had a floor](in-place/a-boots-first-agent-left-no-floor.md)
+- 2027-01-10 [ZK8: A refused FIN shut an upload for good](in-place/a-refused-fin-shut-an-upload.md)
 
 ## Clients and commands
 
