@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -92,9 +93,9 @@ func (c *Client) admitAtHome(ctx context.Context, request *apiv1.RegisterRequest
 
 // Cancel ends a coflow and its flows. If it has ended already, the result tells how. If no leader answers before ctx ends,
 // nothing is confirmed, but this host's agent goes on trying.
-func (c *Client) Cancel(ctx context.Context, id ID, reason string) (Coflow, error) {
+func (c *Client) Cancel(ctx context.Context, id ID, reason string) (_ Coflow, err error) {
 	request := &apiv1.CancelRequest{Id: uint64(id), Reason: reason}
-	defer c.leaveWithHomeIfSlow(ctx, homePatience, apiv1.CoflowServiceCancelProcedure, request)()
+	defer c.leaveWithHomeIfSlow(ctx, homePatience, apiv1.CoflowServiceCancelProcedure, request)(&err)
 	return c.callAbout(ctx, id, apiv1.CoflowServiceCancelProcedure, request, new(apiv1.CancelResponse))
 }
 
@@ -105,14 +106,14 @@ func (c *Client) leaveWithHome(ctx context.Context, procedure string, request pr
 	return c.callHome(brief, procedure, request, new(emptypb.Empty))
 }
 
-// leaveWithHomeIfSlow is leaveWithHome for a call to the leader that outlasts patience or ctx. The program may be killed while
-// it waits. The result must be called when the call returns.
-func (c *Client) leaveWithHomeIfSlow(ctx context.Context, patience time.Duration, procedure string, request proto.Message) (returned func()) {
+// leaveWithHomeIfSlow is leaveWithHome for a call to the leader that outlasts patience or ctx, or finds no member that it can
+// talk to. The program may be killed while it waits. The result must be called when the call returns.
+func (c *Client) leaveWithHomeIfSlow(ctx context.Context, patience time.Duration, procedure string, request proto.Message) (returned func(*error)) {
 	leave := sync.OnceFunc(func() { c.leaveWithHome(ctx, procedure, request) })
 	timer := time.AfterFunc(patience, leave)
-	return func() {
+	return func(err *error) {
 		timer.Stop()
-		if expired(ctx) {
+		if expired(ctx) || connect.CodeOf(*err) == connect.CodeFailedPrecondition && !answered(*err) {
 			leave()
 		}
 	}
@@ -215,12 +216,12 @@ func (c *Client) awaitCommits(ctx context.Context) error {
 
 // callAbout makes a call about one coflow. If the coflow is provisional and the leader does not know it, the call is
 // repeated once the coflow is durable. If the leader has only adopted its ticket, the answer waits until it has its name.
-func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (Coflow, error) {
+func (c *Client) callAbout(ctx context.Context, id ID, procedure string, request proto.Message, response coflowResponse) (_ Coflow, err error) {
 	found, provisional := c.router.pendingCommits.Load(id)
 	pending, _ := found.(*pendingCommit)
 	seal, _ := request.(*apiv1.SealRequest)
 	if provisional && seal.GetReceived() { // In an outage the next coflow needs its slot.
-		defer c.leaveWithHomeIfSlow(ctx, admissionPatience, procedure, seal)()
+		defer c.leaveWithHomeIfSlow(ctx, admissionPatience, procedure, seal)(&err)
 	}
 	if provisional && seal.GetTunnels() {
 		_, _ = pending.await(ctx) // Until then the leader does not know for which caller the seal speaks.

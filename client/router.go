@@ -122,7 +122,7 @@ func (r *router) watch(m *member) {
 			to.conn, err = r.connect(m.address)
 		}
 		if err == nil {
-			answer, err = api.WatchLeader(context.WithValue(r.ctx, routeKey{}, to), &apiv1.WatchLeaderRequest{Known: known})
+			answer, err = api.WatchLeader(context.WithValue(r.ctx, routeKey{}, to), &apiv1.WatchLeaderRequest{Known: known, Protocols: compat.Supported().String()})
 		}
 		known = nil
 		if err == nil {

@@ -2,10 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -15,8 +18,22 @@ import (
 const electionQuietPeriod = 150 * time.Millisecond
 
 func (s coflowService) WatchLeader(ctx context.Context, request *apiv1.WatchLeaderRequest) (*apiv1.WatchLeaderResponse, error) {
+	if err := putOffAgent(ctx, compat.ParseRange(request.Protocols)); err != nil {
+		return nil, err
+	}
 	view := awaitChange(ctx, request.Known, s.leadership)
 	return &apiv1.WatchLeaderResponse{Leadership: view, Protocols: compat.Supported().String()}, nil
+}
+
+// putOffAgent has an agent of another release treat this member as down. Such an agent holds its jobs' registrations and seals
+// for its successor, and up to protocol 14 it drops them all once every member has named another protocol. The pass is not
+// checked, since a member that has just started may know no host yet.
+func putOffAgent(ctx context.Context, speaks compat.Range) error {
+	info, _ := connect.CallInfoForHandlerContext(ctx)
+	if _, shared := compat.Supported().Common(speaks); shared || !trust.IsPass(bearerToken(info.RequestHeader().Get("Authorization"))) {
+		return nil
+	}
+	return unavailable(fmt.Errorf("the coordinator speaks protocol %v, and this host's agent does not: upgrade the older of the two", compat.Supported()))
 }
 
 // leadership returns who leads as this member sees it, and two channels of which one closes when that changes.

@@ -225,15 +225,21 @@ func (c *Coordinator) isMember(id trust.Identity) bool {
 	return id.Role == trust.Agent && listed && host.Name == id.Name && id.Branch == setup.Forks.OfHost(id.Host)
 }
 
-var errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over"))
+var (
+	errNotItsHome = connect.NewError(connect.CodePermissionDenied, errors.New("only a ticket's home may hand it over"))
+	// errBadPass says nothing of what was handed over, so an agent keeps that until its certificate is good again.
+	errBadPass = connect.NewError(connect.CodeUnauthenticated, errors.New("the pass is not that of a host of this cluster, or its certificate has expired"))
+)
 
 // HandOver acts for the ticket's tenant. That gives an agent nothing new, since it has seen that tenant's token.
 // A revocation ends the token's quotas, so the registry then takes only what concerns a coflow that it has already.
 func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequest) (*apiv1.HandOverResponse, error) {
 	c, registration := callOf(ctx), request.Registration
 	agent := s.node.Trust.CheckPass(c.pass)
-	if !s.isMember(agent) {
+	if !trust.IsPass(c.pass) {
 		return nil, errNotItsHome
+	} else if !s.isMember(agent) {
+		return nil, errBadPass
 	}
 	if request.Spent != nil {
 		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)

@@ -583,6 +583,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC5: A new leader finished an upgrade past an old agent](log/a-new-leader-finished-an-upgrade-too-soon.md)
 - 2027-01-09 [OC10: Idle quotas keep new jobs from theirs](log/idle-quotas-keep-new-jobs-from-theirs.md)
 - 2027-01-09 [OU4: Slow handshakes leave the cluster with no leader](log/slow-handshakes-leave-no-leader.md)
+- 2027-01-10 [Seals freed no slot that a restarted home had inherited (ZC9)](log/a-restart-kept-sealed-slots-taken.md)
 
 ## Identity and security
 
@@ -839,6 +840,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OG4: A removal lost a drained host's usage](counts/a-removal-lost-a-drained-hosts-usage.md)
 - 2027-01-09 [OG8: A deposed leader answered `usage`](counts/a-deposed-leader-answered-usage.md)
 - 2027-01-09 [OU2: A cancel in place dropped the last bytes from the count](counts/a-cancel-in-place-dropped-the-last-bytes.md)
+- 2027-01-10 [An outage dropped a coflow's second seal (ZC2)](endings/an-outage-dropped-the-second-seal.md)
+- 2027-01-10 [An upgrade dropped the calls that agents held (ZO1)](endings/an-upgrade-dropped-what-agents-held.md)
 
 ## Tests
 

@@ -1,11 +1,12 @@
 package homes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,33 +22,33 @@ import (
 //
 // The call is stored for the next agent, with a copy of the token that only a coordinator can read. The token may expire
 // first. So if it has a quota here, the call can also be handed over under that quota, which is kept until then.
+//
+// Callers that share a name and a token each have a seal of their own. A coflow's calls go to the leader in the order in which they came.
 
 const (
 	// maxEndings holds for each token that has had a quota here, and for all other tokens together, since any user can show those.
 	maxEndings = 1024
 	// maxUnprovenEnding bounds the bytes that are stored for each ending of those other tokens.
 	maxUnprovenEnding = 8 << 10
-	// endingPatience is the longest idle time-out.
-	endingPatience = 24 * time.Hour
 
 	endingPrefix = "ending-"
 )
 
 type endings struct {
-	pursued map[endingKey]*ending
+	pursued map[endingKey][]*ending // oldest first
 	counts  map[*account]int
 }
 
-func newEndings() endings { return endings{map[endingKey]*ending{}, map[*account]int{}} }
+func newEndings() endings { return endings{map[endingKey][]*ending{}, map[*account]int{}} }
 
 type endingKey struct {
 	Token  trust.TokenHash
 	Coflow coflow.ID
 }
 
-func (k endingKey) name() string { return fmt.Sprintf("%s%d-%x", endingPrefix, k.Coflow, k.Token[:]) }
-
 type ending struct {
+	name    string                 // of its record
+	number  uint64                 // rises among those of one key
 	request *apiv1.HandOverRequest // with a seal or a cancel
 	stored  bool                   // The next agent would find it.
 	stop    context.CancelFunc
@@ -56,17 +57,35 @@ type ending struct {
 
 type storedEnding struct {
 	Key     endingKey
+	Number  uint64
 	Request []byte
 }
 
-// PursueSeal repeats a seal until a leader answers, unless the coflow's seal or cancel is being pursued already. It reports
+// covers reports whether the leader needs no further call once it has had this one.
+func (e *ending) covers(later *apiv1.HandOverRequest) bool {
+	return e.request.Seal == nil || later.Seal != nil && proto.Equal(e.request.Seal, later.Seal)
+}
+
+// givesWayTo reports whether a later call takes this one's place. Sent first, a seal could end the coflow before a cancel
+// arrived, or end it unverified before its own caller's word did.
+func (e *ending) givesWayTo(later *apiv1.HandOverRequest) bool {
+	if e.request.Seal == nil {
+		return false
+	}
+	withWord := proto.CloneOf(e.request.Seal)
+	withWord.Received = true
+	return later.Seal == nil || proto.Equal(withWord, later.Seal)
+}
+
+// PursueSeal repeats a seal until a leader answers, unless the coflow's cancel is being pursued already. It reports
 // whether this seal would outlast the agent. Only then does Received free the coflow's slot, since the coflow could otherwise
 // stay active above its tenant's limit.
 func (s *Service) PursueSeal(token string, r *apiv1.SealRequest) (stored bool) {
 	id := coflow.ID(r.Id)
 	r = proto.CloneOf(r)
 	r.Wait = nil
-	stored = s.pursue(token, id, &apiv1.HandOverRequest{Seal: r})
+	e := s.pursue(token, id, &apiv1.HandOverRequest{Seal: r})
+	stored = e != nil && e.stored && e.request.Seal != nil
 	if stored && r.Received {
 		s.freeSlot(token, id)
 	}
@@ -78,30 +97,35 @@ func (s *Service) PursueCancel(token string, r *apiv1.CancelRequest) {
 	s.pursue(token, coflow.ID(r.Id), &apiv1.HandOverRequest{Cancel: r})
 }
 
-func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequest) (stored bool) {
+// pursue returns the ending that stands for a call, or nil if there is no room for one.
+func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequest) *ending {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key, payer := endingKey{trust.HashToken(token), id}, s.latestAccountOf(token)
-	switch earlier := s.endings.pursued[key]; {
-	case earlier != nil && earlier.request.Seal != nil && request.Seal == nil:
-		earlier.stop()
-	case earlier != nil:
-		return earlier.stored && request.Seal != nil && proto.Equal(earlier.request.Seal, request.Seal)
-	case s.endings.counts[payer] >= maxEndings:
-		return false
+	e, replaced := &ending{request: request}, 0
+	for _, earlier := range s.endings.pursued[key] {
+		if earlier.covers(request) {
+			return earlier
+		} else if earlier.givesWayTo(request) {
+			replaced++
+		}
+		e.number = earlier.number + 1
 	}
+	if replaced == 0 && s.endings.counts[payer] >= maxEndings {
+		return nil
+	}
+	e.name = fmt.Sprintf("%s%d-%x-%d", endingPrefix, id, key.Token[:], e.number)
 	request.UnderQuota, request.EncryptedToken = uint64(s.quotaBehind(token, id, payer)), s.trust.EncryptToken(token)
 	if encoded, err := proto.Marshal(request); err == nil && (request.UnderQuota != 0 || len(encoded) <= maxUnprovenEnding) {
-		stored = s.store.put(key.name(), storedEnding{key, encoded})
+		e.stored = s.store.put(e.name, storedEnding{key, e.number, encoded})
 	}
-	e := s.startEnding(key, request, func(ctx context.Context) {
+	s.startEnding(key, e, func(ctx context.Context) {
 		if err := s.end(ctx, token, request); errors.Is(err, client.ErrDenied) && request.UnderQuota != 0 {
 			s.handOver(ctx, id, request)
 		}
 	})
-	e.stored = stored
 	s.charge(payer, e)
-	return stored
+	return e
 }
 
 // charge counts an ending against maxEndings until it is over.
@@ -147,40 +171,54 @@ func (s *Service) end(ctx context.Context, token string, r *apiv1.HandOverReques
 	return s.call(ctx, token, apiv1.CoflowServiceCancelProcedure, r.Cancel, new(apiv1.CancelResponse))
 }
 
-// startEnding is called with the lock held. It has send called once the coflow's registration has been answered.
-func (s *Service) startEnding(key endingKey, request *apiv1.HandOverRequest, send func(context.Context)) *ending {
-	ctx, stop := context.WithTimeout(s.ctx, endingPatience)
-	e := &ending{request: request, stop: stop}
-	s.endings.pursued[key] = e
-	registered := &signal{raised: true}
+// startEnding is called with the lock held. It has send called once the coflow's registration and its earlier endings have been answered.
+func (s *Service) startEnding(key endingKey, e *ending, send func(context.Context)) {
+	var due []<-chan struct{}
 	if c := s.unsettled[key.Coflow]; c != nil && c.owner.Token == key.Token {
-		registered = &c.settled
+		due = append(due, c.settled.channel())
 	}
-	due := registered.channel()
+	for _, earlier := range slices.Clone(s.endings.pursued[key]) {
+		if earlier.givesWayTo(e.request) {
+			s.dropEnding(key, earlier)
+		} else {
+			due = append(due, earlier.over.channel())
+		}
+	}
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(s.ctx)
+	s.endings.pursued[key] = append(s.endings.pursued[key], e)
 	s.spawn(func() {
-		defer stop()
-		if await(ctx, due) {
+		if await(ctx, due...) {
 			send(ctx)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.endings.pursued[key] == e && s.ctx.Err() == nil {
-			delete(s.endings.pursued, key)
-			s.store.remove(key.name())
+		if ctx.Err() == nil { // Otherwise it has been dropped already, or the call has ended with the agent.
+			s.dropEnding(key, e)
 		}
-		e.over.raise()
 	})
-	return e
+}
+
+func (s *Service) dropEnding(key endingKey, e *ending) {
+	e.stop()
+	s.store.remove(e.name)
+	s.endings.pursued[key] = slices.DeleteFunc(s.endings.pursued[key], func(other *ending) bool { return other == e })
+	if len(s.endings.pursued[key]) == 0 {
+		delete(s.endings.pursued, key)
+	}
+	e.over.raise()
 }
 
 // inheritEndings is called with the lock held.
 func (s *Service) inheritEndings() {
-	for _, found := range load[storedEnding](&s.store, endingPrefix) {
-		request := new(apiv1.HandOverRequest)
-		_ = proto.Unmarshal(found.Request, request) // The leader refuses what lacks a token and a quota.
-		e := s.startEnding(found.Key, request, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, request) })
-		e.stored = true
-		if request.UnderQuota == 0 {
+	all := load[storedEnding](&s.store, endingPrefix)
+	byAge := func(x, y string) int { return cmp.Compare(all[x].Number, all[y].Number) }
+	for _, name := range slices.SortedFunc(maps.Keys(all), byAge) {
+		found := all[name]
+		e := &ending{name: name, number: found.Number, request: new(apiv1.HandOverRequest), stored: true}
+		_ = proto.Unmarshal(found.Request, e.request) // The leader refuses what lacks a token and a quota.
+		s.startEnding(found.Key, e, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, e.request) })
+		if e.request.UnderQuota == 0 {
 			s.charge(nil, e)
 		}
 	}
@@ -190,9 +228,11 @@ func (s *Service) inheritEndings() {
 func (s *Service) endingsUnder(quotas []coflow.ID) (events []<-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, e := range s.endings.pursued {
-		if slices.Contains(quotas, coflow.ID(e.request.UnderQuota)) {
-			events = append(events, e.over.channel())
+	for _, all := range s.endings.pursued {
+		for _, e := range all {
+			if slices.Contains(quotas, coflow.ID(e.request.UnderQuota)) {
+				events = append(events, e.over.channel())
+			}
 		}
 	}
 	return events

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/client"
@@ -75,8 +74,9 @@ type Coflow struct {
 	account *account
 	tenant  string
 	owed    *apiv1.HandOverRequest
-	stored  bool        // The host's next agent would find it.
-	abandon *time.Timer // nil once it is being redeemed
+	stored  bool            // The host's next agent would find it.
+	slotIn  *inheritedQuota // the earlier agent's quota of which it holds a slot, or nil
+	abandon *time.Timer     // nil once it is being redeemed
 	settled signal
 	durable *apiv1.Coflow // the leader's answer, once settled; nil if it has turned the registration down
 }
@@ -230,15 +230,18 @@ func (s *Service) call(ctx context.Context, token, procedure string, request, re
 func (s *Service) persist(ctx context.Context, call func(*client.Client) error) error {
 	for {
 		switch err := call(s.coordinators()); {
-		case ctx.Err() != nil:
+		case ctx.Err() != nil || isAnswer(err):
 			return err
-		case errors.Is(err, client.ErrClosed): // A client is closed when the list of coordinators changes.
-		case connect.CodeOf(err) == connect.CodeResourceExhausted || errors.As(err, new(*client.Refusal)):
+		case !errors.Is(err, client.ErrClosed): // A client is closed when the list of coordinators changes.
 			clock.Pause(ctx, time.Second)
-		default:
-			return err
 		}
 	}
+}
+
+// isAnswer reports whether a leader has judged a call. An error of protocol or certificate says nothing of the call itself.
+func isAnswer(err error) bool {
+	verdicts := []error{nil, client.ErrInvalid, client.ErrNotFound, client.ErrConflict, client.ErrDenied}
+	return slices.ContainsFunc(verdicts, func(verdict error) bool { return errors.Is(err, verdict) })
 }
 
 // Unsaved returns the caller's coflow of that name or ID, if its registration is on its way to the leader.
@@ -279,8 +282,17 @@ func (s *Service) AwaitSaved(ctx context.Context, by Credential, name string, id
 func (s *Service) freeSlot(token string, id coflow.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.find(token, id); c != nil && c.stored && c.core != nil && c.core.HoldsSlot() {
-		c.core.FreeSlot()
-		s.storeOwed(c) // If that fails, the next agent has a slot less.
+	c := s.find(token, id)
+	if c == nil || !c.stored || !c.holdsSlot() {
+		return
 	}
+	if c.core != nil {
+		c.core.FreeSlot()
+	} else {
+		c.slotIn.freeSlot()
+		c.slotIn = nil
+	}
+	s.storeOwed(c) // If that fails, the next agent has a slot less.
 }
+
+func (c *Coflow) holdsSlot() bool { return c.slotIn != nil || c.core != nil && c.core.HoldsSlot() }

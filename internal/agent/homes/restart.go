@@ -3,10 +3,12 @@ package homes
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -40,7 +42,15 @@ type storedQuota struct {
 // An inheritedQuota is one that the last agent has stored.
 type inheritedQuota struct {
 	storedQuota
-	running int // tickets that held its slots then
+	running int      // the last agent's tickets that hold its slots
+	user    *account // the one that has resumed it, or nil
+}
+
+func (q *inheritedQuota) freeSlot() {
+	q.running--
+	if q.user != nil {
+		q.user.core.FreeResumedSlot(q.Used.First)
+	}
 }
 
 func (o owner) quotaName() string {
@@ -75,7 +85,7 @@ func (s *Service) resume(a *account) {
 	name := a.owner.quotaName()
 	if q := s.inherited[name]; q != nil {
 		delete(s.inherited, name)
-		q.Quota.Key = q.Key
+		q.Quota.Key, q.user = q.Key, a
 		a.core.Resume(q.SavedQuota, q.running)
 		a.useTemplate(q.Template, q.TenantName)
 		a.stored, a.resumed, a.goodTill = q.Revision(), true, q.AskedAt+q.Lifetime
@@ -133,7 +143,7 @@ func owedName(id coflow.ID) string { return fmt.Sprint(owedPrefix, id) }
 
 func (s *Service) storeOwed(c *Coflow) (stored bool) {
 	request, _ := proto.Marshal(c.owed) // Its parts have been decoded, or checked.
-	return s.store.put(owedName(c.ID), owedCoflow{c.owner, request, c.core.HoldsSlot()})
+	return s.store.put(owedName(c.ID), owedCoflow{c.owner, request, c.holdsSlot()})
 }
 
 // inherit takes over what the last agent has stored.
@@ -161,10 +171,11 @@ func (s *Service) inherit() {
 		r := request.GetRegistration()
 		ticket, _ := trust.ReadTicket(r.GetProvisionalTicket())
 		key := s.hash(owed.Owner, r.GetName())
-		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller(), owner: owed.Owner, stored: true}
+		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller(), owner: owed.Owner, owed: request, stored: true}
 		quotas[ticket.Origin.Quota] = true
 		if q := byFirst[ticket.Origin.Quota]; q != nil && owed.HoldsSlot {
 			q.running++
+			c.slotIn = q
 		}
 		s.noteName(key)
 		s.unsaved[key], s.unsettled[c.ID] = c, c
@@ -191,9 +202,16 @@ func (s *Service) inherit() {
 	s.running.Go(func() { s.releaseInherited(slices.Collect(maps.Keys(quotas))) })
 }
 
+// errPassRefused is no answer, since the pass is good again once the agent has renewed its certificate.
+var errPassRefused = errors.New("the leader refuses this agent's pass")
+
 func (s *Service) handOver(ctx context.Context, id coflow.ID, request *apiv1.HandOverRequest) {
 	err := s.persist(ctx, func(agent *client.Client) error {
-		return agent.Call(ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
+		err := agent.Call(ctx, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse))
+		if connect.CodeOf(err) == connect.CodeUnauthenticated && s.agent.CheckMembership() == nil {
+			return errPassRefused
+		}
+		return err
 	})
 	if err != nil && ctx.Err() == nil {
 		s.log.Warn("the leader has turned down what this agent held for a job", "coflow", id, "error", err)

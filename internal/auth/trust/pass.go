@@ -22,6 +22,9 @@ func (k *keyring) makePass() string {
 	return passPrefix + base64.RawURLEncoding.EncodeToString(k.cert.Leaf.Raw) + "," + base64.RawURLEncoding.EncodeToString(signature)
 }
 
+// IsPass reports whether a token has the form of a pass. That proves nothing.
+func IsPass(token string) bool { return strings.HasPrefix(token, passPrefix) }
+
 // CheckPass returns the node of this cluster that has made a pass, or else the zero Identity.
 func (n *Node) CheckPass(pass string) Identity {
 	text, isPass := strings.CutPrefix(pass, passPrefix)

@@ -254,5 +254,14 @@ func (a *Account) Resume(s SavedQuota, running int) {
 	}}
 }
 
+// FreeResumedSlot gives back one of the slots that were taken at Resume, if the account still has that quota.
+func (a *Account) FreeResumedSlot(first coflow.ID) {
+	for _, q := range a.quotas {
+		if q.id() == first {
+			q.running--
+		}
+	}
+}
+
 // Abandon forgets a resumed quota. Its owner releases that once the earlier agents' tickets are settled too.
 func (a *Account) Abandon() { a.quotas = nil }

@@ -2159,7 +2159,9 @@ type WatchLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer is held until the member's view differs from this, or for 30 seconds.
 	// A follower tells of an election only if it lasts, and otherwise of its outcome.
-	Known         *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	Known *Leadership `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	// The range of protocols that the caller speaks. An agent that shares none with the member is told that it is unavailable.
+	Protocols     string `protobuf:"bytes,3,opt,name=protocols,proto3" json:"protocols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2199,6 +2201,13 @@ func (x *WatchLeaderRequest) GetKnown() *Leadership {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *WatchLeaderRequest) GetProtocols() string {
+	if x != nil {
+		return x.Protocols
+	}
+	return ""
 }
 
 type WatchLeaderResponse struct {
@@ -2423,9 +2432,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
-	"\x06member\x18\x04 \x01(\tR\x06member\"L\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\"j\n" +
 	"\x12WatchLeaderRequest\x120\n" +
-	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05knownJ\x04\b\x02\x10\x03\"u\n" +
+	"\x05known\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\x05known\x12\x1c\n" +
+	"\tprotocols\x18\x03 \x01(\tR\tprotocolsJ\x04\b\x02\x10\x03\"u\n" +
 	"\x13WatchLeaderResponse\x12:\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1a.shufflefair.v1.LeadershipR\n" +
