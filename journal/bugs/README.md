@@ -165,6 +165,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Connections in place
 
+- 2027-01-10 [A restarted agent granted its whole port while its kernel still paid the floor (ZR7)](in-place/a-slow-start-had-two-payers.md)
+- 2027-01-10 [An idle tenant lost its cap when its host's agent stopped (ZR1, ZK12)](in-place/an-idle-tenant-lost-its-cap.md)
 - 2027-01-05 [T2: A coflow in place was complete, and its bytes were lost](in-place/a-coflow-in-place-completed-without-its-bytes.md)
 - 2027-01-05 [T5, T8, A7, A11, T30: The end of a socket went unseen](in-place/the-end-of-a-socket-went-unseen.md)
 - 2027-01-05 [T3, A4: Connections in place stood still for seconds](in-place/probes-stopped-the-trickle.md)
@@ -698,6 +700,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Scheduling
 
+- 2027-01-10 [A crowd's probes ran up a debt that starved another team (ZG3)](scheduling/probes-ran-up-a-debt.md)
 - 2027-01-10 [A reader's late answer passed for a nap](scheduling/a-late-answer-passed-for-a-nap.md)
 - 2027-01-05 [G1: A change of policy crashed busy agents](scheduling/a-change-of-policy-crashed-agents.md)
 - 2027-01-05 [G2: A frozen receiver kept its part of the slice](scheduling/a-frozen-receiver-kept-its-share.md)

@@ -42,6 +42,18 @@ func TestACapHoldsWhileAPeersAgentIsDown(t *testing.T) {
 	}
 }
 
+// ZR1. No capped tenant has had a flow on any host.
+func TestAnIdleTenantKeepsItsCapWhenItsAgentDies(t *testing.T) {
+	testenv.Long(t)
+	o := intercepting(2)
+	o.Tenants[1].Cap = config.PortRate{Part: testCap}
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, o)
+	b.inject(fault.KillAgent, 0)
+	p := b.connect(0, 1)
+	b.await(200*coflow.KB, flood(p.client, p.server))
+	b.expectLoadsUnder(testCap * withSignals * 1.05)
+}
+
 // OU7.
 func TestACapLowersOnlyItsOwnTenantsFloor(t *testing.T) {
 	testenv.Long(t)

@@ -30,6 +30,8 @@ var timedTests = []func(*testing.T){
 	TestALongRetransmissionTimeoutStallsNothing,
 	TestALostWindowUpdateIsRepeated,
 	TestAShortMessageWaitsForNoTurn,
+	TestASlowStartLetsNotBothTheGateAndTheKernelPay,
+	TestAnIdleTenantKeepsItsCapWhenItsAgentDies,
 	TestASqueezedConnectionGetsItsTenantsShare,
 	TestAStarvedConnectionsCountKeepsUp,
 	TestAWideShareIsPaidBesideACrowdWithJumboFrames,

@@ -40,6 +40,8 @@ type unclaimedState struct {
 	owners  owners
 	hosts   map[netip.Addr]coflow.Host
 	locator *locator
+	// knowsHosts says that the first look-up is over. Until then, intercepted connections that have no claim run at the floor.
+	knowsHosts bool
 	// newer has the connections that the kernel has told of, until interceptOlder has run.
 	newer map[clamp.Tuple]bool
 	// openingsPaidAt is a token bucket for each tenant's new connections.
@@ -76,6 +78,13 @@ func (c *connection) takeOverIntercepted() {
 	c.interception = awaitingPeer
 	c.mode = clamp.BothWays
 	c.SetMode(c.mode)
+}
+
+func (s *Service) takeUpAwaitingHosts() {
+	s.knowsHosts = true
+	for _, c := range s.byNumber {
+		c.stir()
+	}
 }
 
 func (c *connection) claimForUser() {

@@ -36,11 +36,14 @@ func (b *capBucket) setRate(rate coflow.Rate) {
 	}
 }
 
+// take bounds the debt, since probes and the floor pass an empty bucket too. A grant that has waited for the bucket pays in full.
 func (b *capBucket) take(now coflow.Time, n coflow.Bytes) {
 	if b.rate == 0 {
 		return
 	}
-	b.paidAt = max(b.paidAt, now-capDepth) + b.rate.Time(n)
+	cost := b.rate.Time(n)
+	deepest := max(now+max(capDebt, capOverdraft+cost), b.paidAt)
+	b.paidAt = min(max(b.paidAt, now-capDepth)+cost, deepest)
 	if b.paidAt > now+capOverdraft {
 		b.hold = holdAll
 	} else if b.paidAt > now {
@@ -192,15 +195,12 @@ func (f *Flow) WithinCap(n coflow.Bytes) coflow.Bytes {
 	return min(n, f.coflow.tenant.leastCap.Over(capFrame))
 }
 
-// LowestCap is that of the tenants that have flows here, or else the port's capacity.
+// LowestCap is that of any tenant or department in the settings, or else the port's capacity.
 func (g *Gate) LowestCap() coflow.Rate {
-	lowest := g.terms.Capacity
-	for _, t := range g.tenants {
-		if t.leastCap > 0 {
-			lowest = min(lowest, t.leastCap)
-		}
+	if !g.terms.Rules.Promises() {
+		return g.terms.Capacity
 	}
-	return lowest
+	return policy.LowerCap(g.terms.Capacity, g.terms.Tenants.LowestCap(g.terms.Capacity))
 }
 
 func (t *tenant) isAtCap(now coflow.Time) bool {

@@ -170,6 +170,24 @@ func TestNoSecondHoldsMoreThanACap(t *testing.T) {
 	}
 }
 
+// ZG3.
+func TestACrowdsProbesLeaveItsDepartmentNoLongDebt(t *testing.T) {
+	const part = 0.01
+	b := newBench(slowPort, false).withTenants(
+		coflow.TenantEntry{Name: "x", Weight: 1, Bounds: atMost(part)}, coflow.TenantEntry{Name: "x/0", Weight: 1}, coflow.TenantEntry{Name: "x/1", Weight: 1})
+	crowd := b.addCrowd(1, 200)
+	b.runCrowd(crowd, time.Second, func(*Flow) {})
+	for _, f := range crowd {
+		b.Leave(b.now, f)
+	}
+	b.flows = nil
+	last, from := b.add(2, 1, giant), b.now
+	b.pass(2 * time.Second)
+	if got := b.parts(from, map[*Flow]coflow.Tenant{last: 2})[2] / part; got < 0.9 || got > 1.05 {
+		t.Errorf("the other team has had %.2f of the cap", got)
+	}
+}
+
 func TestUrgencyReordersOnlyItsTenantsLargeCoflows(t *testing.T) {
 	b := newBench(fullPort, false)
 	flows := map[string]*Flow{}

@@ -87,6 +87,8 @@ const (
 	capDepth     = 20 * time.Millisecond
 	capOverdraft = 15 * time.Millisecond
 	capFrame     = 8 * time.Millisecond
+	// capDebt is the most that probes and the floor can leave a cap owing. Whoever comes after them waits no longer.
+	capDebt = 100 * time.Millisecond
 )
 
 // The allowance.

@@ -41,7 +41,7 @@ func (k *Kernel) Floor() lane.Floor {
 			port = min(port, half)
 		}
 	}
-	floor := lane.Floor{Flow: flow, Port: port, Capped: min(k.egress.gate.LowestCap(), k.ingress.gate.LowestCap()).Over(lane.FloorWindow)}
+	floor := lane.Floor{Flow: flow, Port: port, Capped: k.egress.gate.LowestCap().Over(lane.FloorWindow)}
 	for side, p := range k.lanePorts() {
 		unused := k.funds[side].credit + p.held() - p.live
 		floor.Beside[side] = min(port, max(k.roomForFloor()-unused, k.roomForFloor()/8))
