@@ -27,6 +27,7 @@ func TestAReleasesLogReplaysToTheStateOfItsBackup(t *testing.T) {
 		protocol12: slices.Concat(kinds, []string{"Fence", "Starts", "Use"}),
 		protocol13: slices.Concat(kinds, []string{"Fence", "Starts", "Absent", "BatchedUse"}),
 		protocol14: slices.Concat(kinds, []string{"BatchedUse", "SetUrgency"}),
+		release040: slices.Concat(kinds, []string{"BatchedUse", "SetUrgency"}),
 	} {
 		t.Run(release, func(t *testing.T) {
 			s := &site{T: t}

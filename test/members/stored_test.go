@@ -27,8 +27,10 @@ import (
 // The binaries of these commits wrote the files in testdata/stored, by write.sh. Never write them again with a later build.
 const release020, protocol12, protocol13, protocol14 = "e726fda", "70aa5d5f", "9e688bcb", "1f5a84ec"
 
+const release040 = "4a697af4"
+
 var (
-	releasesWithDisks = []string{release020, protocol12, protocol13, protocol14}
+	releasesWithDisks = []string{release020, protocol12, protocol13, protocol14, release040}
 	storingReleases   = append([]string{"8d5730e", "089a240"}, releasesWithDisks...)
 )
 
@@ -36,6 +38,8 @@ var (
 func isTwofold(release string) bool {
 	return release != release020 && slices.Contains(releasesWithDisks, release)
 }
+
+func speaks14(release string) bool { return release == protocol14 || release == release040 }
 
 func stored(release, file string) string { return filepath.Join("testdata", "stored", release, file) }
 
@@ -97,6 +101,30 @@ func openDisksOf(t *testing.T, release string) {
 			t.Errorf("%s has not read all of its files:\n%s", host, log)
 		}
 	}
+}
+
+func TestAReleasesRecordsOpenWhole(t *testing.T) {
+	t.Parallel()
+	s := newSuccessorOf(t, release040)
+	s.must(exec.Command("tar", "-xzf", stored(release040, "disks.tar.gz"), "--no-same-owner", "-C", s.Path()).Run())
+	s.must(os.WriteFile(s.config("c0"), append(s.read(s.config("c0")), "\n[history]\nkeep_for = \"87000h\"\n"...), 0o600))
+	s.start("c0")
+	s.awaitHealth(1)
+	parse := func(lines string) (byKey map[string]any) {
+		byKey = map[string]any{}
+		for line := range strings.Lines(lines) {
+			var record map[string]any
+			if json.Unmarshal([]byte(line), &record) == nil { // Other lines name gaps.
+				byKey[fmt.Sprint(record["tenant"], " ", record["name"], " ", record["application"], " ", record["began_at"])] = record
+			}
+		}
+		return byKey
+	}
+	then := parse(string(s.read(stored(release040, "records.jsonl"))))
+	if len(then) == 0 {
+		t.Fatal("the release has shown no record")
+	}
+	s.expectToInclude("records", parse(s.run("list", "--since", "2027-01-01", "--jsonl")), then)
 }
 
 // The certificates expire, so they are read by a clock that shows when they were written.
@@ -163,7 +191,7 @@ func (s *site) expectAllThatWasShownBy(release string) {
 		}
 		s.expectToInclude(command, now, then)
 	}
-	if release == protocol14 {
+	if speaks14(release) {
 		s.expectToInclude("export", s.parseTOML([]byte(s.run("export"))), s.parseTOML(s.read(stored(release, "policy.toml"))))
 	}
 }
@@ -317,7 +345,7 @@ func (s *site) finishStoredCoflows(release string) {
 			s.run("seal", prefix+"stream-retried", "--tenant", "ads", "--flows", "1")
 			s.expectEnd("complete", prefix+"stream-retried")
 			s.finishStoredConnections(prefix + "tunnel-")
-			if release != protocol14 {
+			if !speaks14(release) {
 				s.expectEnd("unverified", prefix+"tunnel-fenced")
 			} else if now := s.show("ads", prefix+"stream-named"); now.State != "active" {
 				s.Errorf("%+v should wait for the attempt that its seal names", now)

@@ -2,7 +2,7 @@
 # usage: write.sh BINARY DIRECTORY
 # Has a release's own binary bring coflows into every state, and keeps what it stored and what it showed of that.
 # It does so twice: the coordinator's snapshot has the coflows named early-*, and its log has the others.
-# stored_test.go opens the results. Those of releases before protocol 14 came from earlier forms of this script.
+# stored_test.go opens the results. Those of releases before 4a697af4 came from earlier forms of this script.
 set -eu
 sf=$(realpath "$1")
 mkdir "$2"
@@ -134,7 +134,7 @@ register stream-unreported --hosts h0,h1 && "$sf" seal stream-unreported --flows
 api c/tenants/ads.token CoflowService/Register '{"name": "any", "generation": 2}' || true # It raises the generation, and says so by an error.
 api c/admin.token AdminService/PutJobs '{"tenant": "search", "jobs": [{"job": "index", "bytes": [1000]}]}' >/dev/null
 agent h0 hello '{}' | field standing_ticket >standing.ticket && tunnel standing close
-sleep 5 # for the counts and the usage to reach the log
+sleep 20 # for the counts and the usage to reach the log, and the records their file
 
 python3 - <(admin list --json) <(admin token list --json) <(admin host list --json) >"$out/shown.json" <<'END'
 import json, sys
@@ -147,6 +147,7 @@ setup["hosts"] = [{key: host[key] for key in ("id", "name", "address", "capacity
 print(json.dumps({"list": coflows, "token list": tokens, "host list": setup}))
 END
 admin usage --from 2027-01-01 --csv >"$out/usage.csv"
+admin list --since 2027-01-01 --jsonl >"$out/records.jsonl"
 admin export >"$out/policy.toml"
 admin backup "$out/backup"
 cp c/admin.token c/tenants/ads.token "$out"
