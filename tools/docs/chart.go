@@ -15,10 +15,10 @@ text { font: 13px system-ui, -apple-system, "Segoe UI", Helvetica, Arial, sans-s
 
 // The chart's geometry, in pixels.
 const (
-	chartWidth  = 840
+	chartWidth  = 900
 	margin      = 18
 	labelWidth  = 132
-	columnWidth = (chartWidth - 2*margin - labelWidth) / 3
+	columnWidth = (chartWidth - 2*margin - labelWidth) / 4
 	longestBar  = columnWidth - 88 // The rest of a column is for the figure after the bar.
 	barPitch    = 23
 )
@@ -58,7 +58,7 @@ func chart(t *table) string {
 		}
 		top += len(rivals)*barPitch + 38
 	}
-	text(margin, top-6, "faint", "16 hosts of 1 Gbps, emulated on one machine. Medians of three runs. Shorter is better, and each panel has its own scale.")
+	text(margin, top-6, "faint", "Emulated in turn on one machine. Medians of three runs or more. Shorter is better, and each panel has its own scale.")
 	return fmt.Sprintf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" width="%[1]d" height="%[2]d" role="img">`+"\n"+
 		`<style>%s</style>`+"\n"+`<rect width="100%%" height="100%%" rx="8" class="paper"/>`+"\n%s</svg>\n", chartWidth, top+12, chartStyle, &svg)
 }

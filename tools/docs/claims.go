@@ -16,7 +16,6 @@ var tables = map[string]func(*table){
 	"busy-simulated": busySimulated,
 	"long-paths":     longPaths,
 	"peers":          againstPeers,
-	"peer-targets":   peerTargets,
 	"giants":         giants,
 	"attacks":        attacks,
 	"link":           link,

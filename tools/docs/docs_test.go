@@ -53,7 +53,7 @@ func TestTheSummaryMarksAPeerThatWins(t *testing.T) {
 		}
 	}
 	summary(table)
-	if want := "| 100× | **3.00×** | 5.00× | not measured |"; !strings.HasSuffix(table.lines[2], want) {
+	if want := "| 100× | **3.00×** | 5.00× |"; !strings.HasSuffix(table.lines[2], want) {
 		t.Errorf("the row is %q, want it to end in %q", table.lines[2], want)
 	}
 }

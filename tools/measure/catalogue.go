@@ -63,26 +63,25 @@ func simulations() []results.Run {
 	return runs
 }
 
-// tunedLinks are the most faithful links that one machine carries: 1 Gbps, with the tuning that is best for plain TCP.
-const tunedLinks = "run w.jsonl --scale 25 --links 1 --packet 500us --host-queue 50ms --rto-min 5ms"
-
 // againstPeers has the rivals take turns on each file, so that a bad minute of the machine does not fall on one alone.
-// Each file has at least 1,000 small coflows, and its seed was not used in tuning.
+// The links have the tuning that is best for plain TCP, and no seed was used in tuning.
 func againstPeers() (runs []results.Run) {
+	const links = "--links 1 --packet 500us --host-queue 50ms --rto-min 5ms"
 	const inPlace = "--headroom 0.03 --transports in-place --congestion cubic --coordinator-dir /var/tmp"
-	rivals := [][2]string{
-		{"cubic", "--plain-tcp cubic"}, {"marks", "--plain-tcp cubic --peer marks"}, {"in-place", inPlace}, {"in-place-dscp", inPlace + " --dscp"},
-	}
-	for _, seed := range []int{7101, 7102, 7103} {
-		for _, w := range []struct{ name, workload, flags string }{
-			{"peak", "peak --length 125s", ""}, {"crowded", "crowded --length 22s", ""}, {"habits", "habits --length 16s", ""},
-			{"fetched", "crowded --length 22s", " --fetch"},
+	rivals := [][2]string{{"cubic", "--plain-tcp cubic"}, {"marks", "--plain-tcp cubic --peer marks"}, {"in-place", inPlace}}
+	for range 3 {
+		for _, w := range []struct {
+			name, workload, scale string
+			seed                  int
+		}{
+			{"peak", "peak --length 125s --hosts 16", "25", 9103}, {"peak", "peak --length 40s --hosts 16", "25", 9104},
+			{"crowded", "crowded --length 22s --hosts 16", "25", 9101}, {"fast", "crowded --length 3s --hosts 8", "1", 9102},
 		} {
 			for _, rival := range rivals {
 				runs = append(runs, results.Run{
-					Name: "peers-" + w.name, Variant: rival[0], Seed: seed, Kind: results.Emulated, Workload: generate(w.workload+" --hosts 16", seed),
+					Name: "peers-" + w.name, Variant: rival[0], Seed: w.seed, Kind: results.Emulated, Workload: generate(w.workload, w.seed),
 					// The agents' disks and the record are in memory, which leaves the machine's one disk to the coordinators.
-					Command: "TMPDIR=/dev/shm shufflefair bench " + tunedLinks + " " + rival[1] + w.flags + " --json",
+					Command: "TMPDIR=/dev/shm shufflefair bench run w.jsonl --scale " + w.scale + " " + links + " " + rival[1] + " --json",
 				})
 			}
 		}
