@@ -520,6 +520,25 @@ class Endings(unittest.TestCase):
         subprocess.run([sys.executable, "-B", "-c", job], check=True)
         self.assertEqual(outcomes.get(timeout=30), "a clean end after 10 bytes")
 
+    def test_a_forked_process_cannot_use_the_block(self):  # ZE3
+        self.serve(read_to_the_end)
+        forking = multiprocessing.get_context("fork")
+        answers = forking.Queue()
+
+        def try_to(call):
+            try:
+                call()
+                answers.put("it was let through")
+            except shufflefair.Error as error:
+                answers.put(str(error))
+
+        with self.client.coflow() as c:
+            for call in lambda: c.connect("h1", PORT), c.accept_broken, c.confirm_received:
+                child = forking.Process(target=try_to, args=(call,))
+                child.start()
+                self.assertIn("was called in a forked process", answers.get(timeout=30))
+                child.join()
+
     def test_wrapped_sockets_in_turn_hold_few_files(self):
         self.serve(lambda connection: connection.sendall(connection.recv(1)))
         with self.client.coflow() as c:
