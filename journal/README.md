@@ -122,6 +122,7 @@ Each is current, unless it is marked as superseded.
 
 ### Endings and counts
 
+- 2027-01-10 [Silence is no evidence](decisions/silence-is-no-evidence.md)
 - 2027-01-05 [What may complete or fail a coflow](decisions/evidence.md)
 - 2027-01-05 [When a tunnel is over, and what it has carried](decisions/the-end-of-a-tunnel.md)
 - 2027-01-08 [A count rises after the end, and says when it is exact](decisions/a-count-rises-after-the-end.md)
@@ -234,6 +235,7 @@ Each is current, unless it is marked as superseded.
 
 ## Measurements
 
+- 2027-01-10 [The rivals in turn](measurements/the-rivals-in-turn.md)
 - 2027-01-04 [Profiling the leader](measurements/the-leaders-bottleneck.md)
 - 2027-01-04 [The first working build, as a baseline](measurements/baseline.md)
 - 2027-01-04 [Why the kernel counted more bytes than the gates](measurements/the-kernels-count.md)

@@ -1,7 +1,7 @@
 package coordinator
 
 // A seal with the job's word ends its coflow in its own commit. If it does not accept broken connections, it may do so only while the
-// leader knows of none that is open or has broken. Only the planner knows that, so such a seal takes the planner's finding into the
+// leader knows of none that is open or has broken, and hears the hosts that would know. Only the planner knows that, so such a seal takes the planner's finding into the
 // log. Otherwise the planner judges the coflow once the seal is committed. Nobody asks a host.
 //
 // The planner's lock is taken on a goroutine that holds no other.

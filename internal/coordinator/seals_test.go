@@ -1,9 +1,11 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
@@ -17,8 +19,6 @@ var onH0 = []string{"h0"}
 func TestASealWithTheWordEndsItsCoflowInItsOwnCommit(t *testing.T) {
 	t.Parallel()
 	job, ctx := connect(t, coordinatortest.New(t, 3), "ads"), patient(t)
-	ofStreams := client.FirstFlows(3)
-	ofStreams.Received = true
 	for _, c := range []struct {
 		entrances []string
 		seal      client.Seal
@@ -26,7 +26,7 @@ func TestASealWithTheWordEndsItsCoflowInItsOwnCommit(t *testing.T) {
 		{onH0, client.Seal{Tunnels: true, Received: true, AcceptBroken: true}},
 		{onH0, client.Seal{Tunnels: true, Received: true}},
 		{onH0, client.Seal{Received: true}},
-		{nil, ofStreams},
+		{nil, client.Seal{Received: true}},
 	} {
 		cf := must(job.Register(ctx, client.Registration{Entrances: c.entrances}))(t)
 		for range 2 {
@@ -99,7 +99,7 @@ func TestTheBytesOfACoflowThatItsSealEndsReachItsCountAndUsage(t *testing.T) {
 		if err := way.carry(ctx, cf.Ticket, 0, make([]byte, size)); err != nil {
 			t.Fatal(err)
 		}
-		ended := must(job.Seal(ctx, cf.ID, seal))(t)
+		ended := must(job.SealAndWait(ctx, cf.ID, seal))(t)
 		if ended.State != client.Complete || ended.Service > size || ended.Service < size && !ended.ServiceIsLowerBound {
 			t.Fatalf("the seal gives %+v", ended)
 		}
@@ -117,5 +117,32 @@ func TestTheBytesOfACoflowThatItsSealEndsReachItsCountAndUsage(t *testing.T) {
 	}
 	if used != coflows*size {
 		t.Errorf("usage has %d bytes, want %d", used, coflows*size)
+	}
+}
+
+// K205. The coflow is older than its agents, so the leader must reckon with lost acknowledgements.
+func TestTheWordDoesNotStandInForAStreamThatHasFailed(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	job, ctx := connect(t, c, "ads"), patient(t)
+	cf := must(job.Register(ctx, client.Registration{}))(t)
+	startAgents(t, c)
+	way := newPath(t, c, job)
+	r := must(way.to.Receive(ctx, cf.Ticket, client.Flow{}))(t)
+	w := must(way.from.Send(ctx, cf.Ticket, client.Flow{}, "h1"))(t)
+	must(w.Write(make([]byte, 1000)))(t)
+	sent := make(chan error, 1)
+	go func() { sent <- w.Close() }()
+	must(r.Read(make([]byte, 1)))(t)
+	r.Abort("its disk is full")
+	if <-sent == nil {
+		t.Fatal("the writer has succeeded")
+	}
+	seal := client.FirstFlows(1)
+	seal.Received = true
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if got, _ := job.SealAndWait(brief, cf.ID, seal); got.State == client.Complete {
+		t.Error("the coflow is complete")
 	}
 }

@@ -4,6 +4,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Endings of connections
 
+- 2027-01-10 [ZE3: A block gave its word for a forked process's uploads](endings/a-forked-upload-completed-unread.md)
+- 2027-01-10 [K205: The word overruled what hosts knew](endings/the-word-overruled-what-hosts-knew.md)
+- 2027-01-10 [ZD1: A partition failed coflows that moved](endings/a-partition-failed-coflows-that-moved.md)
 - 2027-01-10 [A new caller spoke for an older coflow's unlisted callers](endings/a-new-caller-spoke-for-unlisted-ones.md)
 - [A lost upload made a complete coflow (T2, A1, T20)](endings/a-lost-upload-made-a-complete-coflow.md)
 - 2027-01-05 [T22: A lost or old disk hid a lost connection](endings/a-lost-disk-hid-a-lost-connection.md)

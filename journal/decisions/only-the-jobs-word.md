@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: current
+Status: current, but the word [no longer overrules hosts](silence-is-no-evidence.md)
 
 ## The problem
 

@@ -2,7 +2,8 @@ package inplace_test
 
 import (
 	"context"
-	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,28 +11,56 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// E8. The first seal is that of a Flink job which has finished.
+// E8. The seal is that of a Flink job which has finished.
 func TestAReceivedCoflowEndsThoughAClosedConnectionsServerIsLost(t *testing.T) {
-	t.Parallel()
-	for _, acceptBroken := range []bool{true, false} {
-		t.Run(fmt.Sprint("accept_broken=", acceptBroken), func(t *testing.T) { sealAfterALostServer(t, acceptBroken) })
-	}
-}
-
-func sealAfterALostServer(t *testing.T, acceptBroken bool) {
-	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
-	p := b.claim(b.connect(0, 1), cf)
-	b.transfer(p.server, p.client, coflow.MB)
-	b.run(1, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; policy drop; }")
-	b.inject(fault.KillAgent, 1)
-	b.check(p.client.Close())
-	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Received: true, AcceptBroken: acceptBroken}))
+	b, cf := sealAfterALostServer(t, true)
 	ctx, cancel := context.WithTimeout(b.ctx, 15*time.Second)
 	defer cancel()
 	if _, err := b.job.Wait(ctx, cf.ID); err != nil {
 		t.Errorf("the coflow has not ended well: %v", err)
 	}
+}
+
+// K205.
+func TestTheWordAloneDoesNotSpeakForALostServer(t *testing.T) {
+	testenv.Long(t)
+	b, cf := sealAfterALostServer(t, false)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	if ended, err := b.job.Wait(ctx, cf.ID); !ended.State.Ended() || ended.State == client.Complete || !strings.Contains(ended.Reason, "h1") {
+		t.Errorf("the coflow is %v (%v), want it ended with no success and with its server's name", ended.State, err)
+	}
+}
+
+func sealAfterALostServer(t *testing.T, acceptBroken bool) (*testbed, client.Coflow) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.server, p.client, coflow.MB)
+	b.eventually("the leader hears of the connection", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service > 0 })
+	b.run(1, "nft", "add table inet t; add chain inet t in { type filter hook input priority 0; policy drop; }")
+	b.inject(fault.KillAgent, 1)
+	b.check(p.client.Close())
+	must(b.job.Seal(b.ctx, cf.ID, client.Seal{Tunnels: true, Received: true, AcceptBroken: acceptBroken}))
+	return b, cf
+}
+
+// K205. The connection stays open throughout.
+func TestTheWordWaitsUntilAClaimsBytesAreRead(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write(make([]byte, 100)))
+	b.eventually("the leader hears of the connection", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service > 0 })
+	ctx, cancel := context.WithTimeout(b.ctx, 8*time.Second)
+	defer cancel()
+	if got, _ := b.job.SealAndWait(ctx, cf.ID, client.Seal{Tunnels: true, Received: true}); got.State == client.Complete {
+		t.Fatal("the coflow is complete, and its server has read nothing")
+	}
+	must(io.ReadFull(p.server, make([]byte, 100)))
+	b.sealWithWord(cf)
 }

@@ -3,6 +3,7 @@ package tunnel_test
 // Our own clients say that bytes have arrived only if their receivers have had them, and know them to be whole.
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -10,11 +11,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // expectOnlyTheWordCompletes runs a job twice. Its block must succeed, and be complete only once it calls ConfirmReceived.
@@ -285,4 +288,22 @@ for exchange in at_once, split, bare:
 	if err != nil || string(out) != strings.Repeat("unverified\ncomplete\n", 3) {
 		t.Errorf("without the job's word and with it, the blocks are %q (%v)", out, err)
 	}
+}
+
+// K205. The connection stays open throughout.
+func TestTheWordWaitsUntilAnOpenTunnelsBytesAreRead(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	near, far := b.connect(b.open(b.request()), b.listen(allowedPort))
+	must(near.Write(make([]byte, 100)))
+	b.awaitUnread(far, 100)
+	b.await("the leader to hear of the tunnel", func() bool { return must(b.job.Get(b.ctx, b.coflow.ID)).Service > 0 })
+	ctx, cancel := context.WithTimeout(b.ctx, 8*time.Second)
+	defer cancel()
+	if got, _ := b.job.SealAndWait(ctx, b.coflow.ID, withWord); got.State == client.Complete {
+		t.Fatal("the coflow is complete, and its server has read nothing")
+	}
+	must(io.ReadFull(far, make([]byte, 100)))
+	b.sealWithWord(b.coflow)
 }

@@ -82,7 +82,7 @@ func TestWhichSealsEndTheirCoflows(t *testing.T) {
 		"the word, and all is well": {coflow.Seal{Tunnels: true, Received: true}, true, ends, ends},
 		"the word, and it is not":   {coflow.Seal{Tunnels: true, Received: true}, false, waits, ends},
 		"tunnels and a flow":        {coflow.Seal{Flows: flow, Tunnels: true, AcceptBroken: true, Received: true}, true, waits, waits},
-		"the word for a flow":       {coflow.Seal{Flows: flow, Received: true}, true, waits, ends},
+		"the word for a flow":       {coflow.Seal{Flows: flow, Received: true}, true, waits, waits},
 		"a flow":                    {coflow.Seal{Flows: flow}, true, waits, waits},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -297,4 +297,13 @@ func TestARevivedQueuedCoflowIsAsOldAsItsBackup(t *testing.T) {
 			t.Errorf("the coflow is %v, and dates from start %d", got.State, got.Turnover)
 		}
 	}
+}
+
+func TestALateWordCompletesNothingThatASilentHostMayDispute(t *testing.T) {
+	d := newDurable(t, Limits{})
+	d.expect(sharing(0, 0), coflow.Active)
+	seal := Seal{Coflow: 1, Seal: coflow.Seal{Tunnels: true, Received: true}}
+	d.expect(seal, coflow.Active)
+	d.expect(End{{Coflow: 1, State: coflow.Unverified, Unheard: true}}, coflow.Unknown)
+	d.expect(seal, coflow.Unverified)
 }

@@ -23,6 +23,8 @@ const (
 	firstWithAnyHost compat.Protocol = 13
 	// firstWithWord is the oldest in which only the job's word completes connections.
 	firstWithWord compat.Protocol = 14
+	// firstWithCheckedWord is the oldest in which the word does not complete streams by itself.
+	firstWithCheckedWord compat.Protocol = 15
 
 	anyHost = coflow.MaxHost + 1
 	// agentCaller was an agent that had added its own host to a coflow with no entrance.

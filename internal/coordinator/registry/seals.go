@@ -20,7 +20,7 @@ type Seal struct {
 	Coflow coflow.ID
 	Seal   coflow.Seal
 	Caller uint64 // as in Register
-	// Settled says that the leader knew of no connection that was open or had broken, when it proposed the command.
+	// Settled says that the planner had nothing against the word, when the leader proposed the command.
 	Settled bool
 
 	// Only older entries have these. See older_seals.go.
@@ -138,7 +138,7 @@ func (s Seal) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.countLists(c, +1)
 	seal := &c.live.seal
-	awaitsFlows := c.Tunnels && len(seal.Flows) > 0 // The word in a seal of tunnels is for the connections.
+	awaitsFlows := len(seal.Flows) > 0 && (c.Tunnels || r.setup.Protocol() >= firstWithCheckedWord)
 	mayBeDisputed := seal.Tunnels && !seal.AcceptBroken && !s.Settled
 	switch {
 	case seal.HasWord() && !awaitsFlows && !mayBeDisputed && !r.hasOlderEndings():
@@ -176,7 +176,7 @@ func (c *record) takeWords(all callers) {
 
 // withLatestWord completes a coflow whose word has reached the log just ahead of the planner's finding that it lacked nothing else.
 func (r *Registry) withLatestWord(c *record, e plan.Ending) plan.Ending {
-	if e.State == coflow.Unverified && c.live.seal.HasWord() && !r.hasOlderEndings() {
+	if e.State == coflow.Unverified && !e.Unheard && c.live.seal.HasWord() && !r.hasOlderEndings() {
 		e.State, e.Reason, e.Unaccepted = coflow.Complete, "", false
 	}
 	return e

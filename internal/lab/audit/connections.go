@@ -65,7 +65,9 @@ func (m *merge) checkUnverified(s *coflowRecord, t *tally) {
 		t.breach(shown, "coflow %d is unverified, though it was registered for streams", s.id)
 		return
 	case s.tookSeal(func(c record.Call) bool { return c.Received }):
-		t.breach(shown, "coflow %d is unverified, though its job gave the receivers' word", s.id)
+		if !m.outwaitedSilence(s, shown) {
+			t.breach(shown, "coflow %d is unverified, though its job gave the receivers' word", s.id)
+		}
 		return
 	case wordless.Start > shown+m.clockError && !m.wasAbandoned(s, shown):
 		t.breach(shown, "coflow %d is unverified, though its job had not sealed it without the word", s.id)

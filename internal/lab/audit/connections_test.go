@@ -135,18 +135,24 @@ func TestABreakFailsACoflowOnlyIfItIsNotAccepted(t *testing.T) {
 	)
 }
 
-func TestTheWordWaitsForNoHost(t *testing.T) {
-	during := func(effect record.Effect, hosts ...coflow.Host) func(*scene) {
+func TestTheWordWaitsOnlyForSilentHosts(t *testing.T) {
+	during := func(seal record.Call, until, ended coflow.Time, state coflow.State, effect record.Effect, hosts ...coflow.Host) func(*scene) {
 		return func(s *scene) {
 			j := s.connections()
 			j.connect(sec, 2*sec, theRest)
-			j.sealWith(3*sec, withWord)
-			s.fault(effect, 3*sec, 30*sec, hosts...)
-			j.call(4*sec, record.Call{Op: record.Wait, Coflow: j.id, End: 31 * sec, State: coflow.Complete})
+			j.sealWith(3*sec, seal)
+			s.fault(effect, 3*sec, until, hosts...)
+			j.call(4*sec, record.Call{Op: record.Wait, Coflow: j.id, End: ended, State: state, Reason: "a reason"})
 		}
 	}
-	catches(t, report.CompleteAfterAck, 40*sec,
-		plant{"its entrance is dead", "still active", during(record.AgentKilled, 0)},
-		plant{"the coordinators are", "", during(record.Coordinators)},
+	bothWords := withWord
+	bothWords.AcceptBroken = true
+	catches(t, report.CompleteAfterAck, 80*sec,
+		plant{"both words, and its entrance is dead", "still active", during(bothWords, 30*sec, 31*sec, coflow.Complete, record.AgentKilled, 0)},
+		plant{"the word alone, and it is dead", "", during(withWord, 30*sec, 31*sec, coflow.Complete, record.AgentKilled, 0)},
+		plant{"it has long been back", "still active", during(withWord, 10*sec, 31*sec, coflow.Complete, record.AgentKilled, 0)},
+		plant{"it stays dead", "", during(withWord, 70*sec, 64*sec, coflow.Unverified, record.AgentKilled, 0)},
+		plant{"it is given up too soon", "gave the receivers' word", during(withWord, 70*sec, 31*sec, coflow.Unverified, record.AgentKilled, 0)},
+		plant{"the coordinators are dead", "", during(withWord, 30*sec, 31*sec, coflow.Complete, record.Coordinators)},
 	)
 }

@@ -117,6 +117,8 @@ type HostCoflow struct {
 	// Stirred says that a flow has moved since the last report, in a way that no count shows: a slow reader has taken bytes
 	// from its buffer, or a connection in place has run at the floor.
 	Stirred bool
+	// Drained says that the coflow is sealed, that its connections here rest, and that their programs have read all that came.
+	Drained bool
 }
 
 // A PortCoflow is one coflow's state on one port.

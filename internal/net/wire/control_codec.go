@@ -101,7 +101,8 @@ func (u *HostCoflow) pack(r *row) int {
 	r[23] = uint64(u.Ports[coflow.Ingress].Buffered)
 	r[24] = uint64(u.Ports[coflow.Egress].Crossed)
 	r[25] = uint64(u.Ports[coflow.Ingress].Crossed)
-	return 26
+	r[26] = protowire.EncodeBool(u.Drained)
+	return 27
 }
 
 func (u *HostCoflow) unpack(r *row) bool {
@@ -110,7 +111,7 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Ports[coflow.Egress].Waiting = r[16] != 0
 	u.Ports[coflow.Ingress].Waiting = r[17] != 0
 	u.StillFor = time.Duration(r[18])
-	u.Stirred = r[19] != 0
+	u.Stirred, u.Drained = r[19] != 0, r[26] != 0
 	u.Ports[coflow.Egress].Busy, u.Ports[coflow.Ingress].Busy = time.Duration(r[20]), time.Duration(r[21])
 	u.Ports[coflow.Egress].Buffered = coflow.Bytes(r[22])
 	u.Ports[coflow.Ingress].Buffered = coflow.Bytes(r[23])

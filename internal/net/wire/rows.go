@@ -12,7 +12,7 @@ import (
 // A row is one item of a long list of numbers, such as a lease's coflows. The leader handles millions a second, which
 // is too many to walk field by field. On the wire it is a varint with a bit for each column that is not zero, and then
 // those columns as varints. A new column takes the next bit; a reader skips those that it does not know.
-type row [26]uint64
+type row [27]uint64
 
 // rows writes or reads a list as one field. pack fills a row's first columns and says how many; unpack says whether
 // they were in range.

@@ -93,7 +93,7 @@ func (c *hostCoflow) reportedPorts(now coflow.Time) [2]wire.PortCoflow {
 
 func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	row := wire.HostCoflow{
-		Coflow: c.id, Held: held, Stirred: c.stirred,
+		Coflow: c.id, Held: held, Stirred: c.stirred, Drained: c.drained,
 		Ports: c.reportedPorts(now),
 	}
 	if r.Full {

@@ -33,7 +33,7 @@ type coflowShard struct {
 
 	// The next Plan deals with these coflows.
 	toScore, sealed, ended []*activeCoflow
-	// Of the sealed coflows, toJudge have news in this turn, and toReview have connections. See endings.go.
+	// Of the sealed coflows, toJudge have news in this turn, and toReview have connections or the job's word. See endings.go.
 	toJudge, toReview []*activeCoflow
 	// urgentSaves go into the next checkpoint, whichever shard's turn that is.
 	urgentSaves []*activeCoflow

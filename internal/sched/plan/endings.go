@@ -4,7 +4,7 @@ package plan
 //
 // A connection opens without a coordinator, so the leader knows of it only what hosts report unasked: whether any is open, and
 // the worst that has befallen one. It asks no host anything. What it has heard of a break stays, also in checkpoints. What it
-// has heard of open connections lasts only for the host's session.
+// has heard of open connections lasts only for the host's session. silence.go says which hosts may know more than they have told.
 //
 // A seal that needs none of this ends its coflow in the registry, and the planner sees only that end.
 // All of this runs in a coflow shard's turn, or on the planner's own thread.
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -21,8 +22,7 @@ import (
 )
 
 const (
-	// stillAfter bounds the wait for a connection that the job has vouched for, once nothing moves. If its far host is dead, TCP
-	// keeps it open for minutes.
+	// stillAfter is how long an open connection must rest before its hosts' finding that all is read can be trusted to be their last.
 	stillAfter = 5 * time.Second
 	// reviewPeriod is how often the sealed coflows of connections are judged without news.
 	reviewPeriod = 50 * time.Millisecond
@@ -32,9 +32,11 @@ const (
 type connections struct {
 	evidence verdict.Evidence
 	openOn   map[*host]uint32 // the hosts that have one open, each with the session in which it has said so
-	sealedAt coflow.Time
-	openAt   coflow.Time // when one was last found open, since the seal
-	hasNews  bool        // The coflow is in its shard's toJudge.
+	// witnesses may have had connections or flows that their rows do not show. They are sorted, and the list is never changed in place.
+	witnesses []coflow.Host
+	sealedAt  coflow.Time
+	openAt    coflow.Time // when one was last found open, since the seal
+	hasNews   bool        // The coflow is in its shard's toJudge.
 }
 
 // A hostTally is a tally, and who has reported it.
@@ -65,7 +67,12 @@ func (c *activeCoflow) applyTally(t hostTally) {
 
 // forgetLostConnections follows the end of some hosts' sessions.
 func (c *activeCoflow) forgetLostConnections() {
-	maps.DeleteFunc(c.openOn, func(h *host, session uint32) bool { return session != h.session })
+	for h, session := range c.openOn {
+		if session != h.session {
+			c.loseSightOf(h)
+			delete(c.openOn, h)
+		}
+	}
 }
 
 // mayBeOpen reports whether a connection or a flow is open on some host. A new leader cannot tell before it has heard the live ones.
@@ -74,13 +81,34 @@ func (c *activeCoflow) mayBeOpen(now coflow.Time) bool {
 	return len(c.openOn) > 0 || c.openFlows > 0 || c.inherited && now < p.startedAt+MaxSilence && !p.HasHeardAll()
 }
 
-// IsSettled reports whether the leader knows of no connection of a coflow that is open or has broken. The job's word may then end it.
+// isDrained reports whether the coflow rests, and each host that has something open has seen its programs read all that came.
+func (c *activeCoflow) isDrained(now coflow.Time) bool {
+	if now-max(c.activeAt, c.sealedAt) < stillAfter || c.moving != [2]int{} {
+		return false
+	}
+	for hc := range c.hosts.all {
+		if _, connected := c.openOn[hc.host]; (connected || hc.open() > 0) && !hc.drained {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveLostAcks reports whether a restart, a removal or a restore may have destroyed acknowledgements, and all hosts have since
+// had their say: none has a flow open, or has seen one fail.
+func (c *activeCoflow) mayHaveLostAcks(now coflow.Time) bool {
+	p := c.shard.planner
+	return c.openFlows == 0 && c.evidence.Worst().Outcome == coflow.Clean && len(p.hidden) == 0 && c.isReported(now) &&
+		(c.revived || p.lastTurnover() > c.turnover)
+}
+
+// IsSettled reports whether no connection of a coflow is open, has broken, or may have on a silent host. The job's word may then end it.
 func (p *Planner) IsSettled(now coflow.Time, id coflow.ID) bool {
 	if c := p.activeCoflow(id); c != nil {
-		return c.ending == nil && !c.mayBeOpen(now) && c.evidence.Worst().Outcome != coflow.Lost
+		return c.ending == nil && !c.mayBeOpen(now) && c.evidence.Worst().Outcome != coflow.Lost && len(c.silentWitnesses(now, false)) == 0
 	}
-	early := p.coflowShardOf(id).early[id] // Its provisional ticket may be in use.
-	return early == nil || early.isSettled()
+	early := p.coflowShardOf(id).early[id] // Its provisional ticket may be in use, on any host.
+	return len(p.hidden) == 0 && (early == nil || early.isSettled())
 }
 
 func (e *earlyReports) isSettled() bool {
@@ -122,7 +150,7 @@ func (s *coflowShard) finishTurn(now coflow.Time) {
 	s.toJudge = emptied(s.toJudge)
 }
 
-// reviewConnections judges the coflows that may be waiting only for time to pass, or for hosts' regular reports.
+// reviewConnections judges the sealed coflows that may be waiting only for time to pass, or for hosts' regular reports.
 func (p *Planner) reviewConnections(now coflow.Time) {
 	p.nextReview = now + reviewPeriod
 	if !slices.ContainsFunc(p.coflowShards, func(s *coflowShard) bool { return len(s.toReview) > 0 }) {
@@ -151,23 +179,24 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	if c.seal == nil || c.ending != nil || c.ended.Ended() {
 		return
 	}
-	open := c.seal.Tunnels && c.mayBeOpen(now)
-	if open {
-		c.openAt = now
+	facts := verdict.Case{Seal: c.seal, FlowsArrived: c.allAcked(now), Broken: c.evidence.Worst().Outcome == coflow.Lost, TimedOut: timedOut}
+	var silent []coflow.Host
+	if c.seal.Tunnels {
+		facts.Open = c.mayBeOpen(now)
+		if facts.Open {
+			c.openAt, facts.Drained = now, c.isDrained(now)
+		}
+		silent = c.silentWitnesses(now, facts.Open)
+		facts.Unheard, facts.Overdue = len(silent) > 0, now-max(c.activeAt, c.sealedAt) >= witnessPatience
+		facts.Reported = c.isReported(now)
+	} else if !facts.FlowsArrived && c.seal.HasWord() {
+		facts.AcksLost = c.mayHaveLostAcks(now)
 	}
-	switch state := verdict.Decide(verdict.Case{
-		Seal:         c.seal,
-		FlowsArrived: c.allAcked(now),
-		Broken:       c.evidence.Worst().Outcome == coflow.Lost,
-		Open:         open,
-		Reported:     c.isReported(now),
-		Still:        now-max(c.activeAt, c.sealedAt) >= stillAfter,
-		TimedOut:     timedOut,
-	}); state {
+	switch state := verdict.Decide(facts); state {
 	case coflow.Complete:
 		c.end(state, "")
 	case coflow.Unverified:
-		c.endAs(Ending{State: state, Reason: c.whyUnverified(), Unaccepted: c.seal.Partial})
+		c.endAs(Ending{State: state, Reason: c.whyUnverified(silent), Unaccepted: c.seal.Partial, Unheard: facts.Unheard})
 	case coflow.Failed:
 		c.end(state, c.whyFailed())
 	}
@@ -180,7 +209,10 @@ func (c *activeCoflow) isReported(now coflow.Time) bool {
 	return c.shard.planner.liveHeardSince > since+wire.Heartbeat || now-since >= stillAfter
 }
 
-func (c *activeCoflow) whyUnverified() string {
+func (c *activeCoflow) whyUnverified(silent []coflow.Host) string {
+	if c.seal.HasWord() {
+		return fmt.Sprintf("%s %s; a job that has checked its receivers can seal with `accept_broken` too", c.shard.planner.nameAll(silent), verdict.Silence)
+	}
 	reason := verdict.NoWord + ": seal with `received` once they have"
 	switch {
 	case c.seal.Partial:
@@ -204,15 +236,15 @@ func (c *activeCoflow) whyFailed() string {
 }
 
 // whyAbandoned says what an abandoned coflow was waiting for, as the end of a sentence.
-func (c *activeCoflow) whyAbandoned() string {
-	for _, hc := range c.hosts.entries {
-		if hc.host != nil && !hc.host.inContact {
-			return fmt.Sprintf("; %s took part, and has been silent", c.shard.planner.name(hc.id))
-		}
-	}
-	switch {
+func (c *activeCoflow) whyAbandoned(now coflow.Time) string {
+	p := c.shard.planner
+	switch lost, worst := c.lostHosts(now), c.evidence.Worst(); {
+	case len(lost) > 0:
+		return fmt.Sprintf("; %s took part, and has been silent", p.nameAll(lost))
 	case c.seal == nil:
 		return "; it was never sealed"
+	case c.awaitedFlows > 0 && worst.Outcome != coflow.Clean && !c.seal.Tunnels:
+		return fmt.Sprintf("; %d of the flows in its seal did not arrive; on %s, %s", c.awaitedFlows, p.name(worst.Host), worst.Cause)
 	case c.awaitedFlows > 0:
 		return fmt.Sprintf("; %d of the flows in its seal did not arrive", c.awaitedFlows)
 	case !c.hasNamedAttempts():
@@ -220,12 +252,17 @@ func (c *activeCoflow) whyAbandoned() string {
 	case c.retries.running > 0:
 		return fmt.Sprintf("; readers still wait for %d retries", c.retries.running)
 	}
+	why := ""
 	for hc := range c.hosts.all {
-		if _, connected := c.openOn[hc.host]; connected || openFlows(&hc.ports) > 0 {
-			return fmt.Sprintf("; a connection on %s has not been seen to end", c.shard.planner.name(hc.id))
+		switch _, connected := c.openOn[hc.host]; {
+		case !connected && openFlows(&hc.ports) == 0:
+		case !hc.drained:
+			return fmt.Sprintf("; a connection on %s has not been seen to end, and may hold unread bytes", p.name(hc.id))
+		case why == "":
+			why = fmt.Sprintf("; a connection on %s has not been seen to end", p.name(hc.id))
 		}
 	}
-	return ""
+	return why
 }
 
 func (p *Planner) name(id coflow.Host) string {
@@ -233,4 +270,20 @@ func (p *Planner) name(id coflow.Host) string {
 		return "host " + name
 	}
 	return fmt.Sprint("host ", id)
+}
+
+// nameAll names the first few of some hosts.
+func (p *Planner) nameAll(hosts []coflow.Host) string {
+	const most = 4
+	var names []string
+	for _, id := range hosts[:min(len(hosts), most)] {
+		names = append(names, p.name(id))
+	}
+	if len(hosts) > most {
+		names = append(names, fmt.Sprintf("%d more", len(hosts)-most))
+	}
+	if len(names) > 1 {
+		return "each of " + strings.Join(names, ", ")
+	}
+	return strings.Join(names, "")
 }

@@ -180,20 +180,36 @@ func TestTheWordWaitsForAnOpenConnectionsEnd(t *testing.T) {
 	}
 }
 
-// E8.
-func TestTheWordWaitsForAnOpenConnectionOnlyWhileItMoves(t *testing.T) {
-	for _, living := range [][]coflow.Host{{0, 1, 2}, {1, 2}} {
-		l := newTerm(t, Progress{})
-		l.report(0, connected)
-		l.Seal(l.now, 1, withWord)
-		for moved := range coflow.Bytes(20) {
-			l.beat(time.Second, 0, 1, 2)
-			l.report(0, receiving(1+moved, 1))
-		}
-		l.beat(stillAfter-time.Second, living...)
-		l.want(coflow.Active, "")
-		l.beat(time.Second+promptly, living...)
-		l.want(coflow.Complete, "")
+// E8 and K205.
+func TestTheWordPassesAnOpenConnectionOnlyOnceItRestsAndIsRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		drained bool
+		living  []coflow.Host
+		after   time.Duration
+		want    coflow.State
+		reason  string
+	}{
+		"all is read":           {true, everyHostOfTerm, stillAfter, coflow.Complete, ""},
+		"bytes are unread":      {false, everyHostOfTerm, 10 * time.Minute, coflow.Failed, "host 0 has not been seen to end, and may hold unread bytes"},
+		"its host is silent":    {true, []coflow.Host{1, 2}, witnessPatience, coflow.Unverified, "host 0 " + verdict.Silence},
+		"its far end may be so": {true, []coflow.Host{0, 2}, witnessPatience, coflow.Unverified, "host 1 " + verdict.Silence},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.report(0, connected)
+			l.Seal(l.now, 1, withWord)
+			for moved := range coflow.Bytes(20) {
+				l.beat(time.Second, 0, 1, 2)
+				l.report(0, receiving(1+moved, 1))
+			}
+			resting := receiving(20, 1)
+			resting.Coflows[0].Drained, resting.Coflows[0].Ports[coflow.Ingress].Backlogged = c.drained, 0
+			l.report(0, resting)
+			l.beat(c.after-time.Second, c.living...)
+			l.want(coflow.Active, "")
+			l.beat(2*time.Second+promptly, c.living...)
+			l.want(c.want, c.reason)
+		})
 	}
 }
 
@@ -215,6 +231,7 @@ func TestACoflowIsSettledOnlyWithNothingOpenOrBroken(t *testing.T) {
 				l.coflowShardOf(1).coflows.remove(1)
 				l.active, l.config.Expects = nil, func(coflow.ID) bool { return true }
 			}
+			l.beat(promptly, 0, 1, 2)
 			for _, r := range c.reports {
 				l.report(0, r)
 			}

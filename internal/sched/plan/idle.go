@@ -13,7 +13,7 @@ import (
 // A coflow is abandoned once no flow has opened, moved or finished for its idle time-out. A flow also moves while its
 // reader works through a buffer. That time runs on across failovers: checkpoints say how much of it has passed, and full
 // reports say how long each host has seen nothing, in case the coflow has stirred since. Time without a leader does not count,
-// nor does time in which its checkpoints are late.
+// nor does time in which its checkpoints are late. A silent host puts the time-out off (silence.go).
 
 // sealGrace follows the time-out of a coflow that has no seal.
 // A log that was refusing the job's seal until then has also refused the checkpoint which is
@@ -59,9 +59,12 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 		patience += sealGrace
 	}
 	awaitsReports := c.inherited && now < c.shard.planner.startedAt+ackGracePeriod
+	if c.shard.planner.awaitsHidden {
+		patience += DeadAfter
+	}
 	if limit > 0 && now-c.activeAt >= patience && !awaitsReports && !c.mayHaveStirredUntold(now, patience) {
 		c.judge(now, true)
-		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.whyAbandoned()))
+		c.end(coflow.Failed, fmt.Sprintf("abandoned: no flow was seen to open, move or finish for %v%s", limit, c.whyAbandoned(now)))
 	}
 }
 

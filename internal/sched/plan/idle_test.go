@@ -33,7 +33,7 @@ func TestTheIdleTimeRunsOnAcrossFailovers(t *testing.T) {
 					report.Coflows[0].StillFor -= time.Duration(c.stirsIn) * time.Minute
 				}
 				l.report(1, report)
-				l.beat(time.Minute, 1)
+				l.beat(time.Minute, 0, 1, 2)
 				if len(l.found) > 0 {
 					l.want(coflow.Failed, "abandoned")
 					if term+1 < c.terms[0] {
@@ -56,6 +56,8 @@ func TestARowThatWaitsForItsTurnAbandonsNoCoflow(t *testing.T) {
 		l.report(1, receiving(7, 1))
 		for len(l.found) == 0 && l.now < time.Minute {
 			l.report(1, wire.Report{MoreAcks: []coflow.Tenant{waiting}})
+			l.report(0, wire.Report{})
+			l.report(2, wire.Report{})
 		}
 		l.want(coflow.Failed, "abandoned")
 		if l.now < endsAfter || l.now > endsAfter+2*housekeepingPeriod {
@@ -70,6 +72,7 @@ func TestTimeInWhichTheLogTakesNothingIsNotIdle(t *testing.T) {
 	for _, left := range []time.Duration{idle, 20 * time.Second, 15 * time.Second, 10 * time.Second} {
 		l := newTerm(t, Progress{})
 		l.activeCoflow(1).idle = idle
+		l.removeAllHosts() // No silence then puts the time-out off.
 		l.pass(idle - left)
 		for saved := l.saved.Idle; l.saved.Idle == saved; {
 			l.pass(CheckpointPeriod)
@@ -90,6 +93,7 @@ func TestALogThatStopsJustBeforeTheIdleTimeOutAbandonsNoCoflow(t *testing.T) {
 	const idle = 2 * time.Minute
 	l := newTerm(t, Progress{})
 	l.activeCoflow(1).idle = idle
+	l.removeAllHosts()
 	l.pass(idle - LateSave/2)
 	l.want(coflow.Active, "")
 	stopped := l.now

@@ -80,9 +80,9 @@ func TestSilenceFailsACoflowOnlyOnceItIsAbandoned(t *testing.T) {
 		l.report(1, receiving(n, 0))
 		l.beat(time.Minute, 1)
 	}
-	l.beat(8*time.Minute+55*time.Second+sealGrace, 1)
+	l.beat(DeadAfter-l.now-time.Second, 1, 2)
 	l.want(coflow.Active, "")
-	l.beat(7*time.Second, 1)
+	l.beat(3*time.Second, 1, 2)
 	l.want(coflow.Failed, "host 0 took part, and has been silent")
 }
 
@@ -234,7 +234,7 @@ func TestABacklogAloneDoesNotKeepACoflowAlive(t *testing.T) {
 			l.Configure(0, Cluster{Settings: settings, Hosts: map[coflow.Host]coflow.Rate{0: wholePort, 1: wholePort}})
 			l.report(0, sending)
 			l.report(1, receiving(0, 1))
-			l.beat(12*time.Minute, c.living...)
+			l.beat(DeadAfter+2*time.Minute, c.living...)
 			l.want(c.want, "")
 		})
 	}

@@ -243,7 +243,7 @@ func TestATallyStandsInForTheMarksOfItsTunnels(t *testing.T) {
 	l.wantService(flowSize + 7)
 	l = l.nextLeader()
 	l.report(1, finished(20))
-	l.Seal(l.now, 1, withWord)
+	l.Seal(l.now, 1, coflow.Seal{Tunnels: true, Received: true, AcceptBroken: true})
 	l.beat(2*ackGracePeriod, 0, 1)
 	l.wantComplete(flowSize + 27)
 }

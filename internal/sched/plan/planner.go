@@ -57,6 +57,11 @@ type Planner struct {
 	closures    closures
 	missing     []coflow.Host // See findMissing.
 
+	// See silence.go.
+	hidden       []*host
+	returnedAt   coflow.Time // the latest of any host
+	awaitsHidden bool        // in this round of housekeeping
+
 	plannedAt          coflow.Time
 	liveHeardSince     coflow.Time // Every live host has reported since then. See reviewConnections.
 	nextReview         coflow.Time
@@ -171,7 +176,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, due: coflow.Never}
+			h = &host{id: id, heardAt: now, toldAt: now, due: coflow.Never}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}
@@ -179,6 +184,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 		h.mode = cluster.Modes[id]
 	}
 	slices.SortFunc(p.sortedHosts, func(a, b *host) int { return cmp.Compare(a.id, b.id) })
+	p.findHidden(now)
 	p.sweepLostHosts()
 }
 
@@ -196,6 +202,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
+	c.addWitnesses(a.Entrances)
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)
@@ -211,6 +218,7 @@ func (c *activeCoflow) restore(now coflow.Time, saved Progress) {
 	c.savedIdleness = saved.Idle
 	c.activeAt -= saved.Idle.For
 	c.evidence = verdict.Restore(saved.Tallies)
+	c.addWitnesses(hostsIn(&saved))
 	c.marks.restore(saved)
 	c.formerService = saved.Service()
 	c.acked = c.savedAcks.Len()
@@ -247,6 +255,7 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 	}
 	if now >= p.nextMissing {
 		p.findMissing(now)
+		p.findHidden(now)
 	}
 	if now >= p.nextUplinks {
 		p.countCrossings(now)

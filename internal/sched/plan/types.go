@@ -63,12 +63,13 @@ func (c Cluster) Observes() bool {
 
 // An Admission is an active coflow, as the registry knows it.
 type Admission struct {
-	Ticket   coflow.Ticket
-	Hosts    []coflow.Host // the hosts that the job stated, if any
-	Idle     time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long; 0 for the cluster's.
-	Expected coflow.Bytes  // what its job's earlier runs suggest that it will deliver, or 0
-	Urgency  coflow.Urgency
-	Progress Progress // what earlier leaders have saved
+	Ticket    coflow.Ticket
+	Hosts     []coflow.Host // the hosts that the job stated, if any
+	Entrances []coflow.Host // those that its callers have named, in order. The list is never changed.
+	Idle      time.Duration // The coflow is abandoned once no flow has opened, moved or finished for this long; 0 for the cluster's.
+	Expected  coflow.Bytes  // what its job's earlier runs suggest that it will deliver, or 0
+	Urgency   coflow.Urgency
+	Progress  Progress // what earlier leaders have saved
 	// Inherited says that an earlier leader admitted the coflow, so it may have flows on hosts that this one has not heard.
 	Inherited bool
 	// Ended says that only its count is left, which an earlier leader has not settled. See finalcounts.go.
@@ -88,4 +89,5 @@ type Ending struct {
 	Busiest coflow.Bytes // the most through one port
 
 	Unaccepted bool // Not every caller has sealed, so the seal's AcceptBroken is not the whole job's.
+	Unheard    bool // A host that may know of a break was silent, so the job's word would not have completed the coflow.
 }

@@ -17,13 +17,18 @@ func TestTheRule(t *testing.T) {
 	}
 	type bySeal [len(seals)]coflow.State
 	for facts, wants := range map[Case]bySeal{
-		{}:                             {A, A, C, C, A, A, A, A},
-		{Reported: true}:               {U, U, C, C, U, A, A, A},
-		{Still: true}:                  {A, A, C, C, A, A, A, A},
+		{}:                              {A, A, C, C, A, A, A, A},
+		{Reported: true}:                {U, U, C, C, U, A, A, A},
+		{Unheard: true}:                 {A, A, A, C, A, A, A, A},
+		{Unheard: true, Reported: true}: {U, U, A, C, U, A, A, A},
+		{Unheard: true, Overdue: true}:  {A, A, U, C, A, A, A, A},
+		{Unheard: true, TimedOut: true}: {U, U, U, C, U, U, U, U},
+		{Open: true, Overdue: true}:     {A, A, A, C, A, A, A, A},
+		{Open: true, Drained: true, Unheard: true}: {A, A, A, C, A, A, A, A},
 		{TimedOut: true}:               {U, U, C, C, U, U, U, U},
 		{Open: true, Reported: true}:   {A, A, A, C, A, A, A, A},
-		{Open: true, Still: true}:      {A, A, C, C, A, A, A, A},
-		{Open: true, TimedOut: true}:   {A, A, C, C, A, A, A, A},
+		{Open: true, Drained: true}:    {A, A, C, C, A, A, A, A},
+		{Open: true, TimedOut: true}:   {A, A, A, C, A, A, A, A},
 		{Broken: true}:                 {F, A, F, C, F, A, F, A},
 		{Broken: true, Reported: true}: {F, U, F, C, F, A, F, A},
 		{Broken: true, Open: true}:     {F, A, F, C, F, A, F, A},
@@ -45,20 +50,22 @@ func TestTheRule(t *testing.T) {
 }
 
 func TestEveryEndingIsAsPromised(t *testing.T) {
-	for bits := range 1 << 10 {
+	for bits := range 1 << 13 {
 		is := func(bit int) bool { return bits>>bit&1 == 1 }
 		s := &coflow.Seal{Tunnels: is(0), AcceptBroken: is(1), Received: is(2), Partial: is(3)}
 		if s.AcceptBroken && !s.Tunnels && is(5) { // A coflow of streams has no connection that could break.
 			continue
 		}
-		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Still: is(8), TimedOut: is(9)}
+		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Drained: is(8), TimedOut: is(9)}
+		c.AcksLost, c.Unheard, c.Overdue = is(10), is(11), is(12)
+		disputed := !s.AcceptBroken && (c.Unheard || c.Open && !c.Drained)
 		word, unaccepted := s.Received && !s.Partial, c.Broken && (!s.AcceptBroken || s.Partial)
 		got := Decide(c)
 		if kept := map[coflow.State]bool{
 			coflow.Active:     !c.TimedOut || !c.FlowsArrived || c.Open, // It is then abandoned.
-			coflow.Complete:   c.FlowsArrived && (word || !s.Tunnels) && !unaccepted,
+			coflow.Complete:   !unaccepted && (s.Tunnels && c.FlowsArrived && word && !disputed || !s.Tunnels && (c.FlowsArrived || word && c.AcksLost)),
 			coflow.Failed:     unaccepted,
-			coflow.Unverified: s.Tunnels && c.FlowsArrived && !word && !c.Open && !unaccepted,
+			coflow.Unverified: s.Tunnels && c.FlowsArrived && (!word && !c.Open || word && disputed && c.Unheard) && !unaccepted,
 		}[got]; !kept {
 			t.Errorf("%+v, under the seal %+v: got %v", c, *s, got)
 		}

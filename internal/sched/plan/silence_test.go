@@ -1,0 +1,152 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sched/verdict"
+)
+
+var everyHostOfTerm = []coflow.Host{0, 1, 2}
+
+func (l *term) removeAllHosts() { l.Configure(l.now, Cluster{Settings: coflow.DefaultSettings()}) }
+
+// ZD1. The leader has never heard that host 2 has a part in the coflow.
+func TestAPartitionFailsNoCoflowThatMayMoveBehindIt(t *testing.T) {
+	const idle = 15 * time.Second
+	cut := func(t *testing.T, failsOver bool) *term {
+		l := newTerm(t, Progress{})
+		l.beat(time.Second, 0, 1, 2)
+		if failsOver {
+			l = l.failOver()
+		}
+		l.activeCoflow(1).idle = idle
+		l.beat(10*idle, 0, 1)
+		l.want(coflow.Active, "")
+		return l
+	}
+	for _, failsOver := range []bool{false, true} {
+		t.Run("it has moved", func(t *testing.T) {
+			l := cut(t, failsOver)
+			l.report(2, wire.Report{}) // This follows lost ones.
+			l.seq[2] = 0
+			l.incarnations[2]++
+			l.report(2, receiving(7, 1))
+			l.beat(idle, 0, 1, 2)
+			l.want(coflow.Active, "")
+			l.beat(sealGrace+2*housekeepingPeriod, 0, 1, 2)
+			l.want(coflow.Failed, "abandoned")
+		})
+		t.Run("the host has kept its seal", func(t *testing.T) {
+			l := cut(t, failsOver)
+			l.restart(2, wire.Report{})
+			l.beat(sealGrace-time.Second, 0, 1, 2)
+			l.Seal(l.now, 1, withWord)
+			l.want(coflow.Complete, "")
+		})
+		t.Run("the host is removed", func(t *testing.T) {
+			l := cut(t, failsOver)
+			l.removeHost2(4)
+			l.beat(2*housekeepingPeriod, 0, 1)
+			l.want(coflow.Failed, "abandoned")
+		})
+	}
+}
+
+func TestTheReasonNamesARemovedHostThatTookPart(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.activeCoflow(1).idle = time.Second
+	l.report(2, receiving(7, 1))
+	l.beat(time.Minute, 0, 1)
+	l.removeHost2(4)
+	l.beat(2*housekeepingPeriod, 0, 1)
+	l.want(coflow.Failed, "host 2 took part")
+}
+
+func TestHostsThatKeepFallingSilentPutNoTimeOutOffForEver(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.activeCoflow(1).idle = time.Minute
+	for turn := coflow.Host(0); l.now < DeadAfter+2*time.Minute; turn++ {
+		l.beat(30*time.Second, turn%3)
+	}
+	l.want(coflow.Failed, "abandoned")
+}
+
+// K205.
+func TestTheWordWaitsForASilentWitness(t *testing.T) {
+	for name, witness := range map[string]func(*term) *term{
+		"an entrance that has told nothing": func(l *term) *term {
+			l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Entrances: []coflow.Host{2}, Idle: 10 * time.Minute})
+			return l
+		},
+		"a host whose session has timed out": func(l *term) *term {
+			l.report(2, connected)
+			l.beat(2*hostTimeout, 0, 1)
+			return l
+		},
+		"a receiver that only a checkpoint names": func(l *term) *term {
+			l.mark(2, wire.Watermark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
+			return l.failOver()
+		},
+	} {
+		for _, c := range []struct {
+			then   func(*term)
+			want   coflow.State
+			reason string
+		}{
+			{func(l *term) { l.restart(2, tallied(reset)) }, coflow.Failed, "a reset"},
+			{func(l *term) { l.restart(2, wire.Report{}) }, coflow.Complete, ""},
+			{func(l *term) { l.removeHost2(4) }, coflow.Complete, ""},
+			{func(l *term) { l.beat(2*time.Second, 0, 1) }, coflow.Unverified, "host 2 " + verdict.Silence},
+		} {
+			t.Run(name, func(t *testing.T) {
+				l := newTerm(t, Progress{})
+				l.beat(time.Second, 0, 1, 2)
+				l = witness(l)
+				l.beat(time.Second+promptly, 0, 1)
+				if l.IsSettled(l.now, 1) {
+					t.Error("the seal's own commit would complete it")
+				}
+				l.Seal(l.now, 1, withWord)
+				l.beat(witnessPatience-time.Second, 0, 1)
+				l.want(coflow.Active, "")
+				c.then(l)
+				l.beat(promptly, 0, 1)
+				l.want(c.want, c.reason)
+				if got := l.found[0].Unheard; got != (c.want == coflow.Unverified) {
+					t.Errorf("the ending says Unheard = %v", got)
+				}
+			})
+		}
+	}
+}
+
+// K205.
+func TestTheWordStandsInOnlyForAnAcknowledgementWhoseRecordMayBeGone(t *testing.T) {
+	failed := tallied(coflow.Tally{Outcome: coflow.InDoubt, Cause: "flow 0 has failed"})
+	for name, c := range map[string]struct {
+		story  func(*term)
+		living []coflow.Host
+		want   coflow.State
+	}{
+		"no record is gone":         {func(*term) {}, everyHostOfTerm, coflow.Active},
+		"an agent has restarted":    {func(l *term) { l.restart(2, wire.Report{}) }, everyHostOfTerm, coflow.Complete},
+		"a host was removed":        {func(l *term) { l.removeHost2(4) }, []coflow.Host{0, 1}, coflow.Complete},
+		"another host is silent":    {func(l *term) { l.restart(2, wire.Report{}) }, []coflow.Host{0, 2}, coflow.Active},
+		"a host has seen it fail":   {func(l *term) { l.restart(2, wire.Report{}); l.report(0, failed) }, everyHostOfTerm, coflow.Active},
+		"a host has it open":        {func(l *term) { l.restart(2, wire.Report{}); l.report(0, receiving(1, 1)) }, everyHostOfTerm, coflow.Active},
+		"it failed, and was resent": {func(l *term) { l.report(0, failed); l.report(0, attempt(0, 1, wire.Delivered, 0)) }, everyHostOfTerm, coflow.Complete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.beat(time.Second, 0, 1, 2)
+			c.story(l)
+			l.beat(time.Second, c.living...)
+			l.Seal(l.now, 1, coflow.Seal{Flows: coflow.FirstFlows(1), Received: true})
+			l.beat(2*hostTimeout, c.living...)
+			l.want(c.want, "")
+		})
+	}
+}
