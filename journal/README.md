@@ -195,6 +195,7 @@ Each is current, unless it is marked as superseded.
 
 ### Operations and security
 
+- 2027-01-10 [The laws of a policy file](decisions/the-laws-of-a-policy-file.md)
 - 2027-01-04 [Tickets that an agent can check alone](decisions/trust.md)
 - 2027-01-04 [A dashboard that does not slow the leader](decisions/seeing-it.md)
 - 2027-01-04 [Testing what operators and attackers do](decisions/operating-it.md)

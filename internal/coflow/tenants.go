@@ -72,10 +72,42 @@ func CheckDepartments(tenants []TenantEntry) error {
 // RoomForMinimums is the part of a port that all minimums together may take. The slice needs the rest, with a margin.
 func (s Settings) RoomForMinimums() float64 { return 0.9 - s.Slice }
 
+// A misfit is one way in which minimums cannot be kept on a port.
+type misfit struct {
+	where  misfitKey
+	excess Rate
+	err    error
+}
+
+type misfitKey struct {
+	tenant  string // or none, for the sum of all
+	overCap bool
+}
+
 // CheckBounds says why the tenants' minimums cannot all be kept on a port of some capacity, if they cannot. A department
 // with no minimum of its own has the sum of its teams'.
 func (s Settings) CheckBounds(tenants []TenantEntry, capacity Rate) error {
-	const rounding = 1 + 1e-9
+	return s.CheckNewBounds(tenants, s, nil, capacity)
+}
+
+// CheckNewBounds is CheckBounds for a change, which is refused only for what it makes worse. The old bounds may have
+// stopped fitting when a slow host joined.
+func (s Settings) CheckNewBounds(tenants []TenantEntry, old Settings, oldTenants []TenantEntry, capacity Rate) error {
+	excessBefore := map[misfitKey]Rate{}
+	for _, m := range old.misfits(oldTenants, capacity) {
+		excessBefore[m.where] = m.excess
+	}
+	for _, m := range s.misfits(tenants, capacity) {
+		if m.excess > excessBefore[m.where]*rounding {
+			return m.err
+		}
+	}
+	return nil
+}
+
+const rounding = 1 + 1e-9
+
+func (s Settings) misfits(tenants []TenantEntry, capacity Rate) (all []misfit) {
 	percent := func(r Rate) string {
 		return fmt.Sprintf("%.4g%% of a port of %.6g Mbps", 100*r/capacity, capacity/Mbps)
 	}
@@ -89,20 +121,23 @@ func (s Settings) CheckBounds(tenants []TenantEntry, capacity Rate) error {
 	for _, t := range tenants {
 		least, teams := t.Min.Of(capacity), ofTeams[t.Name]
 		if t.Min.IsSet() && teams > least*rounding {
-			return fmt.Errorf("the minimums of the teams of %q add up to %s, which is more than its own: raise that, or lower theirs", t.Name, percent(teams))
+			all = append(all, misfit{misfitKey{t.Name, false}, teams - least,
+				fmt.Errorf("the minimums of the teams of %q add up to %s, which is more than its own: raise that, or lower theirs", t.Name, percent(teams))})
 		}
 		least = max(least, teams)
 		if t.Cap.IsSet() && least > t.Cap.Of(capacity)*rounding {
-			return fmt.Errorf("tenant %q is promised %s, which is more than its cap: raise that, or lower the minimum", t.Name, percent(least))
+			all = append(all, misfit{misfitKey{t.Name, true}, least - t.Cap.Of(capacity),
+				fmt.Errorf("tenant %q is promised %s, which is more than its cap: raise that, or lower the minimum", t.Name, percent(least))})
 		}
 		if _, isTeam := DepartmentOf(t.Name); !isTeam {
 			sum += least
 		}
 	}
 	if room := s.RoomForMinimums(); sum > capacity*Rate(room*rounding) {
-		return fmt.Errorf("the minimums add up to %s, and the slice leaves room for %.4g%%: lower some of them", percent(sum), 100*room)
+		all = append(all, misfit{misfitKey{}, sum - capacity*Rate(room),
+			fmt.Errorf("the minimums add up to %s, and the slice leaves room for %.4g%%: lower some of them", percent(sum), 100*room)})
 	}
-	return nil
+	return all
 }
 
 // An Urgency orders a coflow among the large ones of its own tenant, and gains nothing against another's.

@@ -117,7 +117,7 @@ func (s adminService) UpdateSettings(ctx context.Context, request *apiv1.UpdateS
 			updateDuration(&limits.ExpireHosts, given.ExpireHosts)
 			updateDuration(&limits.RemoveHosts, given.RemoveHosts)
 		}
-		if change.Settings.Slice > old.Settings.Slice && change.Settings.Validate() == nil {
+		if change.Settings.Validate() == nil {
 			return s.checkBounds(old, change)
 		}
 		return nil
@@ -157,15 +157,11 @@ func (s adminService) PutTenant(ctx context.Context, request *apiv1.PutTenantReq
 		update(&t.Weight, request.Weight)
 		updateCount(&t.MaxActive, request.MaxActive)
 		updateCount(&t.MaxQueued, request.MaxQueued)
-		was := t.Bounds
 		updatePortRate(&t.Min, request.Min)
 		updatePortRate(&t.Cap, request.Cap)
 		change.Tenants = append(change.Tenants, t)
 		if err := t.Bounds.Validate(); err != nil {
 			return invalid("tenant %q: %v", t.Name, err)
-		}
-		if t.Bounds == was || t.Bounds == (coflow.Bounds{}) { // The others may have stopped fitting, when a slow host joined.
-			return nil
 		}
 		return s.checkBounds(old, change)
 	})

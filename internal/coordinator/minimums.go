@@ -1,7 +1,7 @@
 package coordinator
 
-// Minimums must fit the ports, but a slower host may join at any time, and must not be refused for that. So only a change of
-// the tenants or of the slice is checked here. A gate on which they do not fit lowers them all alike.
+// Minimums must fit the ports, but a slower host may join at any time, and must not be refused for that. So a change is
+// refused only if it makes them fit less. A gate on which they do not fit lowers them all alike.
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 // assumedCapacity stands for the ports of a cluster that knows of none yet.
 const assumedCapacity = 1e7 * coflow.Mbps
 
-// fitOf returns a check of tenants' bounds against the slowest port and the fastest.
+// fitOf returns a check of a setup's next settings and tenants, against the slowest port and the fastest.
 func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.TenantEntry) error {
 	var capacities []coflow.Rate
 	views := c.hostViews()
@@ -27,13 +27,13 @@ func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.Te
 	if len(capacities) == 0 {
 		capacities = append(capacities, assumedCapacity)
 	}
-	slowest, fastest := slices.Min(capacities), slices.Max(capacities)
+	slowest, fastest, old := slices.Min(capacities), slices.Max(capacities), s.TenantEntries()
 	return func(settings coflow.Settings, tenants []coflow.TenantEntry) error {
-		return cmp.Or(settings.CheckBounds(tenants, slowest), settings.CheckBounds(tenants, fastest))
+		return cmp.Or(settings.CheckNewBounds(tenants, s.Settings, old, slowest), settings.CheckNewBounds(tenants, s.Settings, old, fastest))
 	}
 }
 
-// checkBounds refuses a change after which the minimums would not fit.
+// checkBounds refuses a change after which the minimums would fit less.
 func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configure) error {
 	if err := c.fitOf(old)(*cmp.Or(change.Settings, &old.Settings), old.TenantsAfter(*change)); err != nil {
 		return invalid("minimum: %v", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/declared"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -14,16 +15,17 @@ var errNothingToCommit = errors.New("nothing to commit")
 
 func (s adminService) ApplyPolicy(ctx context.Context, request *apiv1.ApplyPolicyRequest) (*apiv1.ApplyPolicyResponse, error) {
 	answer := new(apiv1.ApplyPolicyResponse)
-	_, err := s.applyChange(ctx, "applied a policy", func(old *registry.Setup, change *registry.Configure) (err error) {
-		file := declared.Request{Text: []byte(request.Toml), Prune: request.Prune, Fit: s.fitOf(old)}
-		answer.Changes, err = file.Apply(old, change)
+	_, err := s.applyChange(ctx, "applied a policy", func(old *registry.Setup, change *registry.Configure) error {
+		file := declared.Request{Text: []byte(request.Toml), Prune: request.Prune, Fit: s.fitOf(old), Unfinished: s.unfinishedOf}
+		outcome, err := file.Apply(old, change)
+		answer.Changes, answer.AbsentHosts = outcome.Changes, outcome.AbsentHosts
 		switch {
+		case errors.Is(err, registry.ErrConflict):
+			return err
 		case err != nil:
 			return invalid("policy: %v", err)
 		case request.DryRun || len(answer.Changes) == 0:
 			return errNothingToCommit
-		case change.Settings.Mode != old.Settings.Mode:
-			change.Hosts = withoutOwnModesAfter(old, change)
 		}
 		return nil
 	})
@@ -33,13 +35,12 @@ func (s adminService) ApplyPolicy(ctx context.Context, request *apiv1.ApplyPolic
 	return answer, nil
 }
 
-// withoutOwnModesAfter returns the hosts that a change alters, and those that it must if it changes the cluster's mode.
-func withoutOwnModesAfter(old *registry.Setup, change *registry.Configure) []registry.Host {
-	hosts := append(withoutOwnModes(old.Hosts), change.Hosts...) // The later entry of a host counts.
-	for i := range hosts {
-		hosts[i].Mode = 0
-	}
-	return hosts
+func (s adminService) unfinishedOf(tenant coflow.Tenant) (n int) {
+	s.state.read(func(r *registry.Registry) {
+		counts := r.CountsOf(tenant)
+		n = int(counts.Active + counts.Queued)
+	})
+	return n
 }
 
 func (s adminService) ExportPolicy(ctx context.Context, _ *apiv1.ExportPolicyRequest) (*apiv1.ExportPolicyResponse, error) {

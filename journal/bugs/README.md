@@ -893,3 +893,16 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [The audit's search was timed by the wall clock](tests/a-search-was-timed-by-the-wall-clock.md)
 - 2027-01-10 [Stages of CI under stolen time](tests/stages-under-stolen-time.md)
 - 2027-01-10 [Tests in place on stolen cores](tests/tests-on-stolen-cores.md)
+
+## The operator's tools
+
+- 2027-01-10 [ZO10: An export did not lead back](tools/an-export-did-not-lead-back.md)
+- 2027-01-10 [ZO6: A listed rack kept its hosts](tools/a-rack-kept-its-hosts.md)
+- 2027-01-10 [ZO24: Pruning kept a department's cap](tools/prune-kept-a-departments-cap.md)
+- 2027-01-10 [ZO12: Apply ended hosts' own modes unsaid](tools/apply-changed-modes-unsaid.md)
+- 2027-01-10 [ZO9: A slow host blocked every file](tools/a-slow-host-blocked-every-file.md)
+- 2027-01-10 [ZO14: Diff passed a file that apply refused](tools/diff-passed-what-apply-refused.md)
+- 2027-01-10 [ZO11: An empty file with a byte order mark pruned every tenant](tools/an-empty-file-pruned-every-tenant.md)
+- 2027-01-10 [ZG9: An export was too long to apply](tools/an-export-was-too-long-to-apply.md)
+- 2027-01-10 [ZG8: A name of digits hit another tenant's coflow](tools/a-number-hit-another-tenant.md)
+- 2027-01-10 [ZG12: A name reordered a terminal's line](tools/a-name-reordered-a-line.md)

@@ -39,6 +39,7 @@ It errs on the safe side: if one flow has failed and been sent again, and anothe
 - An engine's seal has `accept_broken`, and still ends in its own commit. So does a block's, while its own hosts are heard.
 - While any host is silent, a block that seals before its provisional ticket is registered needs a second commit.
 - A seal of streams with `received` needs the second commit that one without it always has. In the simulator's `peak` on 20 hosts, where half of the jobs seal so, the mean completion time went from 1,024 to 1,041 ms, and the small p99 from 2.56 to 2.47. The other workloads' figures did not change.
+- If an agent freezes for good, the other end of its stream waits for the hour too, or for `host remove`.
 - A job whose entrance's agent is dead waits for it, although the kernels have moved all its bytes. In one simulated test that is 37 s.
 
 ## Tests that changed
@@ -48,6 +49,7 @@ It errs on the safe side: if one flow has failed and been sent again, and anothe
 | `TestTheRule`, `TestEveryEndingIsAsPromised`, `TestWhichSealsEndTheirCoflows`, `TestASealWithTheWordEndsItsCoflowInItsOwnCommit`, `TestTheWordWaitsForAnOpenConnectionOnlyWhileItMoves` | They demanded `complete` for stillness, for a silent host, or for streams that were never sent. They now demand the new rule. |
 | `TestAReceivedCoflowEndsThoughAClosedConnectionsServerIsLost` | Its half without `accept_broken` is now `TestTheWordAloneDoesNotSpeakForALostServer`. |
 | `TestSilenceFailsACoflowOnlyOnceItIsAbandoned`, `TestABacklogAloneDoesNotKeepACoflowAlive` | They wait for the hour. |
+| `TestAnAgentFrozenForGood`, `TestACoflowThatMovesAtTheFloorIsNotAbandoned` | Their coflows must stay active while the host is silent, and fail once it is removed. |
 | The tests in idle_test.go, `TestACoflowIsSettledOnlyWithNothingOpenOrBroken` | Their bystanders were silent by accident. They now report, or are removed. |
 | `TestATallyStandsInForTheMarksOfItsTunnels`, `TestTheBytesOfACoflowThatItsSealEndsReachItsCountAndUsage` | These check counts. One adds `accept_broken`, and the other waits for its ending. |
 | The lab's audit, and its `TestTheWordWaitsForNoHost` | The word alone may wait while a host is silent, and end unverified after a minute of that. Both words are held to the old rule. |

@@ -194,12 +194,15 @@ func TestAnAgentFrozenForGood(t *testing.T) {
 			}()
 			time.Sleep(2 * time.Second)
 			x.hosts[frozen].pause()
-			patience, stop := context.WithTimeout(x.ctx, 150*time.Second) // two time-outs of a minute, and the idle one
+			time.Sleep(3 * briefIdle)
+			x.expectState(c.ID, client.Active) // For all that the leader knows, that host is cut off and still moves other flows.
+			x.must("host", "remove", x.hosts[frozen].name)
+			patience, stop := context.WithTimeout(x.ctx, 3*briefIdle)
 			defer stop()
 			x.Wait(patience, c.ID)
 			c, _ = x.Get(x.ctx, c.ID)
-			if !c.State.Ended() {
-				t.Errorf("no byte has moved for 150 s, and a coflow with an idle time-out of %v is %v", briefIdle, c.State)
+			if c.State != client.Failed || !strings.Contains(c.Reason, x.hosts[frozen].name) {
+				t.Errorf("its frozen host is removed, and a coflow with an idle time-out of %v is %v: %s", briefIdle, c.State, c.Reason)
 			}
 			select {
 			case <-[]<-chan error{read, sent}[frozen]:

@@ -121,7 +121,7 @@ func (s *Service) Admit(by Credential, r *apiv1.RegisterRequest) *Coflow {
 	defer s.mu.Unlock()
 	isNew := s.noteName(s.hash(by.owner(), r.Name))
 	_, unknownUrgency := coflow.ParseUrgency(r.Urgency)
-	invalid := cmp.Or(unknownUrgency, registry.Register{Name: r.Name, Job: r.Job, Idle: r.IdleTimeout.AsDuration()}.Validate())
+	invalid := cmp.Or(unknownUrgency, coflow.CheckNewName(r.Name), registry.Register{Name: r.Name, Job: r.Job, Idle: r.IdleTimeout.AsDuration()}.Validate())
 	// What a coflow inherits is part of its ticket, and only the leader knows it. In an outage it goes without.
 	if s.leaving || !isNew || !r.Provisional || invalid != nil || r.Continues != "" && s.agent.HasLease() {
 		return nil

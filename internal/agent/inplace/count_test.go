@@ -13,6 +13,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // The absent agent must count the floor's bytes just once when it is back.
@@ -131,6 +132,7 @@ func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 			time.Sleep(2 * idle)
 			b.expectActive(cf)
 			p.client.SetWriteDeadline(time.Now())
+			must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: cluster.HostName(host)})) // Its silence would put the time-out off.
 			ended, err := b.job.Wait(b.ctx, cf.ID)
 			if ended.State != client.Failed {
 				t.Errorf("its writer has stopped, and the coflow is %v: %v", ended.State, err)

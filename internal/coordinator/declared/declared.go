@@ -1,7 +1,8 @@
 // Package declared turns a policy file into the one change that makes a setup agree with it, and a setup back into such a file.
 //
-// A tenant or a rack that the file lists gets exactly what it says. A setting that it leaves out stays as it is. So does a tenant, a
-// rack, an owner or an external server that it leaves out, unless the caller prunes those. Invariant: a setup's own Export changes nothing in it.
+// A tenant or a rack that the file lists gets exactly what it says. What the file leaves out stays as it is, unless the caller
+// prunes. The policy then depends on the file alone, so an export leads back from any later state. A file is refused only for
+// what it changes, and a dry run differs only in that nobody commits its change.
 package declared
 
 import (
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"reflect"
 	"slices"
@@ -27,7 +29,7 @@ func Export(s *registry.Setup) config.PolicyFile {
 	l := s.Limits
 	p := config.PolicyFile{
 		External: config.DestinationsOf(s.Owners),
-		Settings: config.SettingsOf(s.Settings),
+		Settings: config.SettingsOf(s.Settings.On(cmp.Or(s.Settings.Mode, coflow.Enforce))),
 		Limits: config.PolicyLimits{
 			Active: l.Active, TenantActive: l.TenantActive, TenantQueued: l.TenantQueued, Retained: l.Retained,
 			QueueFor: config.Duration(l.QueueFor), IdleFor: config.Duration(l.IdleFor), RetainFor: config.Duration(l.RetainFor),
@@ -63,35 +65,63 @@ func limitsOf(l config.PolicyLimits) *registry.Limits {
 type Request struct {
 	Text  []byte
 	Prune bool
-	// Fit says why some tenants' minimums would not fit the cluster's ports, if they would not.
+	// Fit says why some tenants' minimums would fit the cluster's ports less than they do, if they would.
 	Fit func(coflow.Settings, []coflow.TenantEntry) error
+	// Unfinished counts a tenant's coflows that keep it from being removed.
+	Unfinished func(coflow.Tenant) int
+}
+
+// An Outcome is what a Request comes to.
+type Outcome struct {
+	Changes     []string // a line for each value that it alters
+	AbsentHosts []string // They may have left since the file was exported.
 }
 
 // An edit is a Request at work.
 type edit struct {
 	Request
+	Outcome
 	file   config.PolicyFile
 	old    *registry.Setup
 	change *registry.Configure
 }
 
-// Apply fills in a change, and returns a line for each value that this alters. An error names the file's line.
-func (r Request) Apply(old *registry.Setup, change *registry.Configure) ([]string, error) {
+// Apply fills in a change. An error names the file's line.
+func (r Request) Apply(old *registry.Setup, change *registry.Configure) (Outcome, error) {
 	before := Export(old)
 	e := edit{Request: r, file: config.PolicyFile{Settings: before.Settings, Limits: before.Limits}, old: old, change: change}
-	if err := e.file.Decode(r.Text); err != nil {
-		return nil, err
+	if r.Prune {
+		if config.SaysNothing(r.Text) { // A command that failed in a pipe must not prune everything.
+			return Outcome{}, errors.New("the file is empty, or has only comments: 'shufflefair export' prints a file to start from")
+		}
+		e.file = config.PolicyFile{Settings: config.SettingsOf(coflow.DefaultSettings())}
 	}
-	for _, step := range []func() error{e.setSettings, e.setTenants, e.checkFit, e.setRacks, e.setOwners, e.setExternal} {
+	if err := e.file.Decode(r.Text); err != nil {
+		return Outcome{}, err
+	}
+	for _, step := range []func() error{e.setSettings, e.setTenants, e.checkFit, e.setHosts, e.setOwners, e.setExternal, e.checkRemovals} {
 		if err := step(); err != nil {
-			return nil, err
+			return Outcome{}, err
 		}
 	}
 	next, err := old.After(*change)
 	if err != nil {
-		return nil, err
+		return Outcome{}, err
 	}
-	return before.ChangesTo(Export(next))
+	after := Export(next)
+	changes, err := before.ChangesTo(after)
+	e.Changes = append(e.Changes, changes...)
+	return e.Outcome, cmp.Or(err, checkLength(before, after))
+}
+
+// checkLength keeps a policy's export short enough to be applied.
+func checkLength(before, after config.PolicyFile) error {
+	old, oldErr := before.Text()
+	text, err := after.Text()
+	if len(text) > max(config.MaxPolicyFile, len(old)) {
+		return fmt.Errorf("the whole policy would have %d bytes, and may have %d: use patterns of cgroups, or the pods' labels", len(text), config.MaxPolicyFile)
+	}
+	return cmp.Or(oldErr, err)
 }
 
 func (e *edit) errorAt(err error, key ...string) error { return config.ErrorAt(e.Text, err, key...) }
@@ -100,7 +130,19 @@ func (e *edit) setSettings() error {
 	e.change.Settings, e.change.Limits = new(e.file.Settings.Core()), limitsOf(e.file.Limits)
 	return cmp.Or(
 		checkEach(e, "settings", e.file.Settings, config.SettingsOf(coflow.DefaultSettings()), func(s config.Settings) error { return s.Core().Validate() }),
-		checkEach(e, "limits", e.file.Limits, config.PolicyLimits{}, func(l config.PolicyLimits) error { return limitsOf(l).Validate() }))
+		checkEach(e, "limits", e.file.Limits, config.PolicyLimits{}, checkLimits))
+}
+
+func checkLimits(l config.PolicyLimits) error {
+	return cmp.Or(checkCounts(l.Active, l.TenantActive, l.TenantQueued, l.Retained), limitsOf(l).Validate())
+}
+
+// checkCounts refuses what the other commands could neither set nor show.
+func checkCounts(counts ...int) error {
+	if most := slices.Max(counts); int64(most) > math.MaxUint32 {
+		return fmt.Errorf("a limit is %d: give at most %d", most, uint32(math.MaxUint32))
+	}
+	return nil
 }
 
 // checkEach puts one key of a table after another into valid defaults, and so finds the one that is at fault.
@@ -119,16 +161,14 @@ func checkEach[Table any](e *edit, name string, table, defaults Table, check fun
 func (e *edit) setTenants() error {
 	wanted := map[string]config.PolicyTenant{}
 	maps.Copy(wanted, e.file.Tenants)
-	departments := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(e.file.Tenants)) {
 		if err := trust.CheckTenantName(name); err != nil {
 			return e.errorAt(err, "tenants", name)
 		}
 		department, _ := coflow.DepartmentOf(name)
-		if _, known := e.old.TenantNamed(department); !known {
+		if _, known := e.old.TenantNamed(department); !known || e.Prune {
 			wanted[department] = e.file.Tenants[department]
 		}
-		departments[department] = true
 	}
 	next := e.old.NextTenant()
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
@@ -142,31 +182,47 @@ func (e *edit) setTenants() error {
 		if terms.Weight != nil {
 			t.Weight = *terms.Weight
 		}
-		if err := t.Validate(); err != nil {
+		if err := cmp.Or(t.Validate(), checkCounts(t.MaxActive, t.MaxQueued)); err != nil {
 			return e.errorAt(err, "tenants", name)
 		}
 		e.change.Tenants = append(e.change.Tenants, t)
 	}
 	for _, t := range e.old.Tenants {
-		if _, listed := wanted[t.Name]; e.Prune && !listed && !departments[t.Name] {
+		if _, listed := wanted[t.Name]; e.Prune && !listed {
 			e.change.RemoveTenants = append(e.change.RemoveTenants, t.ID)
 		}
 	}
 	return nil
 }
 
-// checkFit blames the first tenant whose bounds, with those before it, do not fit.
+func (e *edit) checkRemovals() error {
+	for _, id := range e.change.RemoveTenants {
+		if n := e.Unfinished(id); n > 0 {
+			t, _ := e.old.Tenant(id)
+			return fmt.Errorf("%w: the file leaves out tenant %s, which has %d unfinished coflows: cancel them first", registry.ErrConflict, t.Name, n)
+		}
+	}
+	return nil
+}
+
+// checkFit blames the first of the file's tenants whose bounds, with those before it, do not fit.
 func (e *edit) checkFit() error {
-	tenants, settings := e.old.TenantsAfter(*e.change), *e.change.Settings
-	err := e.Fit(settings, tenants)
+	fitWith := func(listed int) error {
+		return e.Fit(*e.change.Settings, e.old.TenantsAfter(registry.Configure{Tenants: e.change.Tenants[:listed], RemoveTenants: e.change.RemoveTenants}))
+	}
+	err := fitWith(len(e.change.Tenants))
 	if err == nil {
 		return nil
 	}
-	blamed := sort.Search(len(tenants), func(i int) bool { return e.Fit(settings, tenants[:i+1]) != nil })
-	return e.errorAt(err, "tenants", tenants[min(blamed, len(tenants)-1)].Name, "min")
+	blamed := sort.Search(len(e.change.Tenants), func(listed int) bool { return fitWith(listed) != nil })
+	if blamed == 0 {
+		return e.errorAt(err, "settings", "slice")
+	}
+	return e.errorAt(err, "tenants", e.change.Tenants[blamed-1].Name, "min")
 }
 
-func (e *edit) setRacks() error {
+// setHosts gives hosts their racks. If the cluster's mode changes, they also lose their own, as with the command settings.
+func (e *edit) setHosts() error {
 	uplinks, rackOf := e.old.UplinksByRack(), map[coflow.Host]string{}
 	if e.Prune {
 		clear(uplinks)
@@ -192,20 +248,30 @@ func (e *edit) setRacks() error {
 	for _, h := range e.old.Hosts {
 		rack, placed := rackOf[h.ID]
 		own, listed := e.file.Racks[h.Rack]
-		if leaves := e.Prune && (!listed || own.Hosts != nil); rack != h.Rack && (placed || leaves) {
-			h.Rack = rack
-			e.change.Hosts = append(e.change.Hosts, h)
+		next := h
+		if leaves := own.Hosts != nil || e.Prune && !listed; placed || leaves {
+			next.Rack = rack
+		}
+		if h.Mode != 0 && (e.change.Settings.Mode == coflow.Observe) != (e.old.Settings.Mode == coflow.Observe) {
+			next.Mode = 0
+			e.Changes = append(e.Changes, config.Removal(h.Mode.String(), "hosts", h.Name, "mode"))
+		}
+		if next != h {
+			e.change.Hosts = append(e.change.Hosts, next)
 		}
 	}
 	return nil
 }
 
-// placeHosts puts one host into a rack, or those that match a pattern. Only a pattern may find none.
+// placeHosts puts one host into a rack, or those that match a pattern. A name that finds none is most likely misspelt, unless
+// the file is a whole policy, which may be older than that host's removal.
 func (e *edit) placeHosts(rackOf map[coflow.Host]string, rack, pattern string) error {
 	hosts := e.old.Hosts
 	if h, known := e.old.HostNamed(pattern); known {
 		hosts = []registry.Host{h}
-	} else if !strings.ContainsAny(pattern, "*?[") {
+	} else if isName := !strings.ContainsAny(pattern, "*?["); isName && e.Prune {
+		e.AbsentHosts, hosts = append(e.AbsentHosts, coflow.Printable(pattern)), nil
+	} else if isName {
 		return fmt.Errorf("there is no host %.64q; `shufflefair host list` shows them", pattern)
 	}
 	for _, h := range hosts {

@@ -1,9 +1,12 @@
 package declared
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -30,7 +33,7 @@ hosts = ["r1-*"]
 spark = "data/etl:background"
 `
 
-func newRegistry(t *testing.T) *registry.Registry {
+func newRegistry(t rapid.TB) *registry.Registry {
 	r := registry.New()
 	_, err := r.Apply(0, registry.Configure{
 		Protocol: compat.Newest, Settings: new(coflow.DefaultSettings()),
@@ -44,12 +47,17 @@ func newRegistry(t *testing.T) *registry.Registry {
 }
 
 // apply takes the change through the log's encoding, and the registry through a snapshot.
-func apply(t *testing.T, r *registry.Registry, text string, prune bool) ([]string, error) {
+func apply(t rapid.TB, r *registry.Registry, text string, prune bool) ([]string, error) {
 	fit := func(s coflow.Settings, tenants []coflow.TenantEntry) error {
-		return s.CheckBounds(tenants, 25_000*coflow.Mbps)
+		slowest := 25_000 * coflow.Mbps
+		for _, h := range r.Setup().Hosts {
+			slowest = min(slowest, cmp.Or(h.Capacity, slowest))
+		}
+		return s.CheckNewBounds(tenants, r.Setup().Settings, r.Setup().TenantEntries(), slowest)
 	}
+	unfinished := func(tenant coflow.Tenant) int { return int(r.CountsOf(tenant).Active) }
 	change := registry.Configure{Revision: r.Setup().Revision}
-	lines, err := Request{[]byte(text), prune, fit}.Apply(r.Setup(), &change)
+	outcome, err := Request{[]byte(text), prune, fit, unfinished}.Apply(r.Setup(), &change)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +75,7 @@ func apply(t *testing.T, r *registry.Registry, text string, prune bool) ([]strin
 	if lost, _ := Export(r.Setup()).ChangesTo(Export(restored.Setup())); len(lost) > 0 {
 		t.Fatalf("a snapshot changes %q", lost)
 	}
-	return lines, nil
+	return outcome.Changes, nil
 }
 
 func TestAFileChangesWhatItSaysAndOnlyOnce(t *testing.T) {
@@ -91,7 +99,8 @@ func TestAFileChangesWhatItSaysAndOnlyOnce(t *testing.T) {
 	}
 	expect(example, true, "- racks.old.hosts.other = true", "- tenants.ads.weight = 1")
 	expect(`[tenants."data/etl"]`+"\nweight = 3\n[racks.r1]", true,
-		"- owners.users.spark = data/etl:background", "- racks.r1.uplink = 250Gbps", `- tenants."data/etl".cap = 40%`, `- tenants."data/etl".min = 5Gbps`)
+		"- limits.idle_for = 1m0s", "- owners.users.spark = data/etl:background", "- racks.r1.uplink = 250Gbps", "~ settings.slice = 0.1, was 0.2",
+		`- tenants."data/etl".cap = 40%`, `- tenants."data/etl".min = 5Gbps`)
 }
 
 func TestAnErrorNamesItsLine(t *testing.T) {

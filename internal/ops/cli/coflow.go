@@ -56,9 +56,6 @@ answer of a coordinator, as to "show", acknowledges the registration.`,
 	once := flags.Bool("no-wait", false, "take the first answer: a queued coflow has no ticket yet, and a refusal is a failure")
 	return clusterCommand(cmd, defaultTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		r.Name = strings.Join(args, "")
-		if _, err := strconv.ParseUint(r.Name, 10, 64); err == nil {
-			return badInputf("the name %s would be taken for an ID: put a letter in it", r.Name)
-		}
 		ask := c.Register
 		if *once {
 			ask = c.TryRegister
@@ -89,11 +86,33 @@ func coflowArgument(cmd *cobra.Command) func(context.Context, *client.Client, st
 	tenant := cmd.Flags().String("tenant", "", "with an administrator's token, whose name it is")
 	return func(ctx context.Context, c *client.Client, given string) (client.ID, error) {
 		if id, err := strconv.ParseUint(given, 10, 64); err == nil {
-			return client.ID(id), nil
+			return findByNumber(ctx, c, *tenant, client.ID(id), given)
 		}
 		named, err := c.Find(ctx, *tenant, given)
 		return named.ID, err
 	}
+}
+
+// findByNumber takes an argument that may be an ID or a name. It never gives another tenant's coflow than the one asked for.
+func findByNumber(ctx context.Context, c *client.Client, tenant string, id client.ID, given string) (client.ID, error) {
+	if tenant == "" && coflow.CheckNewName(given) != nil {
+		return id, nil
+	}
+	numbered, err := c.Get(ctx, id)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return 0, err
+	}
+	isNumbered := err == nil && (tenant == "" || numbered.Tenant == tenant)
+	named, notNamed := c.Find(ctx, tenant, given)
+	switch {
+	case notNamed == nil && isNumbered && named.ID != id:
+		return 0, badInputf("%s is both a coflow's ID and the name of coflow %d: give the ID of that one, or the name %q of the other", given, named.ID, numbered.Name)
+	case notNamed == nil:
+		return named.ID, nil
+	case err == nil && !isNumbered:
+		return 0, fmt.Errorf("%w: tenant %s has no coflow with the ID or the name %s", client.ErrNotFound, tenant, given)
+	}
+	return id, nil
 }
 
 // coflowCommand is a clusterCommand about one coflow, which its argument gives by ID or by name.

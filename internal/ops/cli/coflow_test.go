@@ -37,7 +37,7 @@ func TestTheCoflowCommands(t *testing.T) {
 		{tenant, "register c --entrances h0 --no-wait", exitOK, "is queued."},
 		{tenant, "register d --no-wait", exitFailed, "queue of 1 is full; retry in"},
 		{tenant, "register d --timeout 1s", exitFailed, "deadline exceeded"},
-		{tenant, "register 42", exitUsage, "put a letter in it"},
+		{tenant, "register 894336409721729", exitUsage, "put a letter in it"},
 		{tenant, "register d --hosts nowhere", exitUsage, `none named "nowhere"`},
 		{tenant, "usage --csv", exitOK, "day,tenant,application,bytes"},
 		{tenant, "usage --from yesterday", exitUsage, "no date like"},

@@ -73,7 +73,7 @@ type Settings struct {
 	Lease  Duration `toml:"lease"`
 	Scale  float64  `toml:"scale"`
 	// ShareLag is 0 for the default.
-	ShareLag Duration `toml:"share_lag,omitzero"`
+	ShareLag Duration `toml:"share_lag"`
 }
 
 // SettingsOf converts s to the file's form.

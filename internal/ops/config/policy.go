@@ -19,11 +19,14 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
+// MaxPolicyFile leaves a request room for its other fields.
+const MaxPolicyFile = 1<<20 - 1<<10
+
 // A PolicyFile is a cluster's policy in the file's form.
 type PolicyFile struct {
 	External Destinations            `toml:"external,omitempty"` // These add to each agent's InPlace.External.
 	Settings Settings                `toml:"settings"`
-	Limits   PolicyLimits            `toml:"limits"`
+	Limits   PolicyLimits            `toml:"limits" comment:"A zero stands for the default."`
 	Tenants  map[string]PolicyTenant `toml:"tenants,omitempty"`
 	Racks    map[string]PolicyRack   `toml:"racks,omitempty"`
 	Owners   PolicyOwners            `toml:"owners,omitempty"`
@@ -31,15 +34,15 @@ type PolicyFile struct {
 
 // PolicyLimits are those of admission, named as the command settings has them. A zero stands for the default.
 type PolicyLimits struct {
-	Active       int      `toml:"active,omitempty"`
-	TenantActive int      `toml:"tenant_active,omitempty"`
-	TenantQueued int      `toml:"tenant_queued,omitempty"`
-	Retained     int      `toml:"retained,omitempty"`
-	QueueFor     Duration `toml:"queue_for,omitempty"`
-	IdleFor      Duration `toml:"idle_for,omitempty"`
-	RetainFor    Duration `toml:"retain_for,omitempty"`
-	ExpireHosts  Duration `toml:"expire_hosts,omitempty"`
-	RemoveHosts  Duration `toml:"remove_hosts,omitempty"`
+	Active       int      `toml:"active"`
+	TenantActive int      `toml:"tenant_active"`
+	TenantQueued int      `toml:"tenant_queued"`
+	Retained     int      `toml:"retained"`
+	QueueFor     Duration `toml:"queue_for"`
+	IdleFor      Duration `toml:"idle_for"`
+	RetainFor    Duration `toml:"retain_for"`
+	ExpireHosts  Duration `toml:"expire_hosts"`
+	RemoveHosts  Duration `toml:"remove_hosts"`
 }
 
 // A PolicyTenant is all of a tenant's terms. One that is left out has its default.
@@ -54,7 +57,7 @@ type PolicyTenant struct {
 // A PolicyRack may name its hosts, also by patterns. If it does not, hosts say for themselves where they are.
 type PolicyRack struct {
 	Uplink Rate     `toml:"uplink,omitempty"`
-	Hosts  []string `toml:"hosts,omitempty"`
+	Hosts  []string `toml:"hosts"`
 }
 
 // PolicyOwners go before the maps of the same kinds in each agent's InPlace.
@@ -135,6 +138,13 @@ func (p *PolicyFile) Decode(text []byte) error {
 	return nil
 }
 
+// SaysNothing reports whether a text has only white space and comments.
+func SaysNothing(text []byte) bool {
+	var parser unstable.Parser
+	parser.Reset(text)
+	return !parser.NextExpression() && parser.Error() == nil
+}
+
 // Text is the inverse of Decode.
 func (p PolicyFile) Text() ([]byte, error) { return toml.Marshal(p) }
 
@@ -194,7 +204,7 @@ func (p PolicyFile) ChangesTo(next PolicyFile) (lines []string, err error) {
 		case was == "":
 			lines = append(lines, fmt.Sprintf("+ %s = %s", key, now))
 		case now == "":
-			lines = append(lines, fmt.Sprintf("- %s = %s", key, was))
+			lines = append(lines, removal(key, was))
 		default:
 			lines = append(lines, fmt.Sprintf("~ %s = %s, was %s", key, now, was))
 		}
@@ -202,7 +212,13 @@ func (p PolicyFile) ChangesTo(next PolicyFile) (lines []string, err error) {
 	return lines, nil
 }
 
-// flatten gives each item of a list a key of its own, so that a rack's new host is one short line.
+// Removal is a line like those of ChangesTo, for a value that goes and that no file holds.
+func Removal(was string, key ...string) string { return removal(dotted(key), was) }
+
+func removal(key, was string) string { return fmt.Sprintf("- %s = %s", key, was) }
+
+// flatten gives each item of a list a key of its own, so that a rack's new host is one short line. It leaves out the zeros,
+// which stand for defaults.
 func (p PolicyFile) flatten(values map[string]string) error {
 	var document map[string]any
 	text, err := p.Text()
@@ -221,7 +237,9 @@ func (p PolicyFile) flatten(values map[string]string) error {
 				visit(append(slices.Clip(key), fmt.Sprint(item)), true)
 			}
 		default:
-			values[dotted(key)] = fmt.Sprint(value)
+			if value != int64(0) && value != "0s" {
+				values[dotted(key)] = fmt.Sprint(value)
+			}
 		}
 	}
 	visit(nil, document)

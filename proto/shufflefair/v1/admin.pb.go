@@ -1664,7 +1664,7 @@ func (x *UpdateSettingsResponse) GetLimits() *Limits {
 type ApplyPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Toml  string                 `protobuf:"bytes,1,opt,name=toml,proto3" json:"toml,omitempty"`
-	// Also remove the tenants, racks and owners that the file leaves out.
+	// Also remove the tenants, racks and owners that the file leaves out, and give the other settings their defaults.
 	Prune bool `protobuf:"varint,2,opt,name=prune,proto3" json:"prune,omitempty"`
 	// Only check the file, and say what it would change.
 	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -1726,7 +1726,9 @@ func (x *ApplyPolicyRequest) GetDryRun() bool {
 type ApplyPolicyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A line for each value that is added (+), changed (~) or removed (-).
-	Changes       []string `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []string `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The hosts that the file puts into racks, and that the cluster does not have. Without prune they are an error.
+	AbsentHosts   []string `protobuf:"bytes,2,rep,name=absent_hosts,json=absentHosts,proto3" json:"absent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1766,13 @@ func (*ApplyPolicyResponse) Descriptor() ([]byte, []int) {
 func (x *ApplyPolicyResponse) GetChanges() []string {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *ApplyPolicyResponse) GetAbsentHosts() []string {
+	if x != nil {
+		return x.AbsentHosts
 	}
 	return nil
 }
@@ -3654,9 +3663,10 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x12ApplyPolicyRequest\x12\x12\n" +
 	"\x04toml\x18\x01 \x01(\tR\x04toml\x12\x14\n" +
 	"\x05prune\x18\x02 \x01(\bR\x05prune\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"/\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"R\n" +
 	"\x13ApplyPolicyResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x03(\tR\achanges\"\x15\n" +
+	"\achanges\x18\x01 \x03(\tR\achanges\x12!\n" +
+	"\fabsent_hosts\x18\x02 \x03(\tR\vabsentHosts\"\x15\n" +
 	"\x13ExportPolicyRequest\"*\n" +
 	"\x14ExportPolicyResponse\x12\x12\n" +
 	"\x04toml\x18\x01 \x01(\tR\x04toml\"\x8c\x02\n" +
