@@ -30,6 +30,8 @@ const (
 	advanceTime = time.Millisecond
 	// leastSpare is how much credit an account may keep on a slow port. Closed connections leave it more, which has no rank.
 	leastSpare = 32 * coflow.KB
+	// lastingDebt is never forgiven. It is more than a capped account's new connections can run up before their first windows shrink.
+	lastingDebt = 32 * coflow.KB
 )
 
 // An externalAccount is the Owner of an external.Account.
@@ -39,6 +41,7 @@ type externalAccount struct {
 	flows    [2]*host.External // by side, or nil while it rests
 	advance  [2]coflow.Bytes
 	granted  [2]coflow.Bytes // since the last review
+	owed     [2]coflow.Bytes // at the last review
 	activeAt coflow.Time
 	isKnown  bool // It has had a review. A new cgroup's tenant is found only after that, so the first bill waits.
 }
@@ -152,6 +155,7 @@ func (x *externalFlows) review() {
 	period := max(now-x.reviewedAt, accountPeriod)
 	x.reviewedAt = now
 	x.kernel.Search()
+	x.kernel.BeginRound()
 	for found := range x.kernel.Accounts() {
 		a := x.follow(found)
 		wasRetired, delivered := a.IsRetired(), a.Delivered()
@@ -167,6 +171,7 @@ func (x *externalFlows) review() {
 		a.isKnown = true
 		a.ForgetCrowds()
 		for side, granted := range a.granted {
+			a.forgive(coflow.Side(side))
 			a.advance[side], a.granted[side] = granted*coflow.Bytes(advanceTime)/coflow.Bytes(period), 0
 			if want, _ := a.Queue(coflow.Side(side)); want == 0 {
 				a.Grant(coflow.Side(side), min(max(leastSpare, 2*x.capacity.Over(advanceTime))-a.Credit(coflow.Side(side)), 0))
@@ -188,6 +193,14 @@ func (x *externalFlows) review() {
 		}
 	}
 	s.commitBills()
+}
+
+// forgive ends a debt that the grants of a whole period have not paid. First windows and trickles pass ahead of their grants, and
+// no connection has a turn until they are paid for.
+func (a *externalAccount) forgive(side coflow.Side) {
+	unpaid := min(-a.Credit(side), a.owed[side]-a.granted[side])
+	a.Grant(side, max(unpaid-lastingDebt, 0))
+	a.owed[side] = -a.Credit(side)
 }
 
 // followOwner takes an account's flows away if they are no longer its source's.

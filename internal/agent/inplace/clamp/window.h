@@ -8,8 +8,7 @@
 #include "handshake.h"
 #include "holdable.h"
 #include "packet.h"
-
-#define TRICKLE 16384 // This many bytes a second may pass a limit on receiving.
+#include "trickle.h"
 
 // has_one_unit reports whether just one unit of a window is granted, and all else is acknowledged. TCP's persist timer sends that.
 static __always_inline bool has_one_unit(struct slot *slot, __u32 ack)
@@ -114,9 +113,7 @@ static __always_inline bool limits_receiving(struct agent *agent, struct slot *s
 	return is_limited(slot) && (slot->mode == BOTH_WAYS || is_alone(agent, slot, now));
 }
 
-// receive_window is for a host that limits what it receives by itself. At the limit the window stays open by one unit. TCP
-// then sends that much with each probe, whereas behind a closed window it backs off for minutes. A program that writes
-// little at a time could use the unit on every round trip, so what passes the limit is held to a rate.
+// receive_window is for a host that limits what it receives by itself. At the limit it leaves a trickle.
 static __always_inline __u32 receive_window(struct slot *slot, __u32 ack, __u64 now)
 {
 	if (FRESH(slot->events) & RESERVED) // Not even a FIN may come, or the server's socket could be gone before its agent looks.
@@ -124,7 +121,7 @@ static __always_inline __u32 receive_window(struct slot *slot, __u32 ack, __u64 
 	__u32 limit = FRESH(slot->lanes.limit[CREDIT]), scale = slot->scale[INGRESS];
 	__s64 passed = since(ack, later(limit, slot->last_ack[INGRESS]));
 	if (passed > 0)
-		slot->trickled_until = most(slot->trickled_until, now) + least(passed, 1 << scale) * SECOND / TRICKLE;
+		slot->trickled_until = note_trickle(slot->trickled_until, least(passed, 1 << scale), now);
 	return (later(limit, ack) - ack) >> scale ?: slot->trickled_until <= now + SECOND;
 }
 

@@ -31,11 +31,29 @@ type Account struct {
 	queues [2]queue // by side
 }
 
-// A queue holds a side's waiters, in the order of their turns. The kernel lets a connection have one place in it.
+// A queue holds a side's waiters, in the order of their turns. A connection has one place in it, however often it asks.
 type queue struct {
-	waiters []bpfWaiter
+	waiters []*bpfWaiter
+	places  map[bpfTuple]*bpfWaiter
 	want    coflow.Bytes // of them all
 	crowd   uint32       // the most that a deal has left, since the last ForgetCrowds
+}
+
+func (q *queue) add(w bpfWaiter) {
+	place := q.places[w.Tuple]
+	if place == nil {
+		place = new(bpfWaiter)
+		q.waiters, q.places[w.Tuple] = append(q.waiters, place), place
+	}
+	q.want += coflow.Bytes(w.Want) - coflow.Bytes(place.Want)
+	*place = w
+}
+
+func (q *queue) takeFirst() bpfWaiter {
+	first := *q.waiters[0]
+	q.waiters, q.want = q.waiters[1:], q.want-coflow.Bytes(first.Want)
+	delete(q.places, first.Tuple)
+	return first
 }
 
 // A Turn is a part of what a waiter wants.
@@ -47,12 +65,15 @@ type Turn struct {
 // beginLife voids the earlier agent's queues, credit and debts. Their connections ask again with their next ACKs.
 func (k *Kernel) beginLife() {
 	atomic.StoreUint64(&k.terms.Expires, 0)
-	atomic.AddUint32(&k.terms.Life, 1)
+	k.BeginRound()
 	atomic.StoreUint32(&k.shared[0].State, uint32(bpfAccountStateOPEN))
 	for number := range k.shared {
 		clearPurses(&k.shared[number])
 	}
 }
+
+// BeginRound has each connection that waits ask again with its next ACK. Its turn may have been lost, as when its interface goes.
+func (k *Kernel) BeginRound() { atomic.AddUint32(&k.terms.Round, 1) }
 
 func clearPurses(a *bpfAccount) {
 	for side := range a.Purses {
@@ -74,6 +95,9 @@ func (k *Kernel) Find(number uint32) *Account {
 		return nil
 	}
 	a := &Account{Number: number, shared: s}
+	for side := range a.queues {
+		a.queues[side].places = map[bpfTuple]*bpfWaiter{}
+	}
 	if number != 0 {
 		pod, found := k.host.PodOf(s.Owner.Namespace)
 		a.User, a.Cgroup, a.InPod = s.Owner.User, s.Owner.Cgroup, pod != nil || !found
@@ -99,19 +123,18 @@ func (k *Kernel) Accounts() iter.Seq[*Account] { return maps.Values(k.accounts) 
 func (k *Kernel) Collect() []*Account {
 	for k.ring.AvailableBytes() > 0 && k.ring.ReadInto(&k.record) == nil {
 		var w bpfWaiter
-		if copy(bytesOf(&w), k.record.RawSample) < len(bytesOf(&w)) || w.Life != atomic.LoadUint32(&k.terms.Life) {
+		if copy(bytesOf(&w), k.record.RawSample) < len(bytesOf(&w)) {
 			continue
 		}
 		a := k.Find(w.Account)
-		if a == nil { // It has just been freed. The stream must still get a turn, or it would never ask again.
+		if a == nil { // It has just been freed.
 			a = k.Find(0)
 			w.Account = 0
 		}
 		if !a.HasQueue() {
 			k.queued = append(k.queued, a)
 		}
-		q := &a.queues[w.Side]
-		q.waiters, q.want = append(q.waiters, w), q.want+coflow.Bytes(w.Want)
+		a.queues[w.Side].add(w)
 	}
 	return k.queued
 }
@@ -160,7 +183,7 @@ func (a *Account) deal(turns []Turn, side coflow.Side, unheld bool) []Turn {
 		return turns
 	}
 	for credit := a.Credit(side); len(q.waiters) > 0; {
-		turn, rest := q.waiters[0], q.waiters[0]
+		turn := *q.waiters[0]
 		if !unheld && credit < coflow.Bytes(min(turn.Want, turn.Least)) {
 			break
 		} else if !unheld {
@@ -168,10 +191,10 @@ func (a *Account) deal(turns []Turn, side coflow.Side, unheld bool) []Turn {
 		}
 		credit -= coflow.Bytes(turn.Want)
 		atomic.AddInt64(&purse.Spent, int64(turn.Want))
-		q.waiters, q.want = q.waiters[1:], q.want-coflow.Bytes(rest.Want)
+		rest := q.takeFirst()
 		rest.Want -= turn.Want
 		if rest.Want >= rest.Least {
-			q.waiters, q.want = append(q.waiters, rest), q.want+coflow.Bytes(rest.Want)
+			q.add(rest)
 		} else {
 			turn.IsLast = 1
 		}

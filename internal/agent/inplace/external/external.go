@@ -17,7 +17,7 @@
 // The reasons are in journal/decisions/hosts-with-no-agent.md.
 package external
 
-//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type waiter -type account_state -type purse bpf external.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
+//go:generate sh -c "go tool bpf2go -target bpfel -output-stem programs -type waiter -type tuple -type account_state -type purse bpf external.bpf.c -- -mcpu=v3 -Wall -Werror -I/usr/include/$(uname -m)-linux-gnu"
 
 import (
 	"errors"
@@ -39,6 +39,10 @@ import (
 
 // pinPrefix starts the name of each of the package's own maps, and of the directory that names their layout.
 const pinPrefix = "external_"
+
+// releasedLayout is that of 0.4.0, whose accounts may have bytes to bill. This build's maps have each of its fields in the same
+// place, and further ones only in its padding, for which zero is right.
+const releasedLayout = pinPrefix + "layout_49a9827e68a0debf"
 
 // A Kernel is the loaded programs. Its user calls it from one goroutine at a time, except where a method says otherwise.
 type Kernel struct {
@@ -82,6 +86,7 @@ func (k *Kernel) load(lodging clamp.Lodging) error {
 		return err
 	}
 	layout := filepath.Join(lodging.Pins, pinPrefix+clamp.LayoutName(spec))
+	_ = os.Rename(filepath.Join(lodging.Pins, releasedLayout), layout) // Mostly there is none.
 	if _, err := os.Stat(layout); err != nil {
 		if err := errors.Join(removePins(lodging.Pins), os.Mkdir(layout, 0o700)); err != nil {
 			return err

@@ -148,9 +148,9 @@ var spoilers = map[string]string{
 	"reordering": `nft "add rule inet t out $plays numgen inc mod 7 == 0 meta priority set 1:2"`,
 }
 
-// widenUnits has a host's new connections count their windows in units of 8 KB, so that much is lost to rounding.
-func (b *testbed) widenUnits(host int) {
-	b.run(host, "sh", "-ec", "echo 4096 131072 268435456 >/proc/sys/net/ipv4/tcp_rmem")
+// widenUnits has a host's new connections count their windows in units of some size.
+func (b *testbed) widenUnits(host, unit int) {
+	b.run(host, "sh", "-ec", fmt.Sprintf("echo 4096 131072 %d >/proc/sys/net/ipv4/tcp_rmem", unit<<15))
 }
 
 // ZK8. The FIN of an upload passed the hook, the queue refused it, and the window never opened again.
@@ -163,7 +163,7 @@ func TestProgramsSeeWhatTheyWouldInPlainTCP(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, setup{hasPeer: true})
 			b.store.Listener.Close()
-			b.widenUnits(storeHost)
+			b.widenUnits(storeHost, 8192) // Much is then lost to rounding.
 			ports := fmt.Sprintf("{ %d, %d, %d }", plainPort, storePort, listedPort)
 			for host := range storeHost + 1 {
 				b.run(host, "sh", "-ec", fmt.Sprintf("%sfor plays in 'tcp sport %s' 'tcp dport %[2]s'; do %s; done", twoQueues, ports, spoiler))

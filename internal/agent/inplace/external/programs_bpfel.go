@@ -37,22 +37,23 @@ const (
 type bpfConnection struct {
 	_       structs.HostLayout
 	Streams [2]struct {
-		_           structs.HostLayout
-		Moved       uint32
-		Edge        uint32
-		Paid        uint32
-		Billed      uint32
-		WaitsFor    uint32
-		_           [4]byte
-		AckAndRoom  uint64
-		PeriodBegan uint64
-		TrickledAt  uint64
-		Used        uint32
-		UsedBefore  uint32
-		Total       uint32
-		Scale       uint8
-		HasEnded    uint8
-		_           [2]byte
+		_             structs.HostLayout
+		Moved         uint32
+		Edge          uint32
+		Paid          uint32
+		Billed        uint32
+		AskedIn       uint32
+		ReliefAt      uint32
+		AckAndRoom    uint64
+		PeriodBegan   uint64
+		TrickledUntil uint64
+		Used          uint32
+		UsedBefore    uint32
+		Total         uint32
+		Scale         uint8
+		HasEnded      uint8
+		IsNarrow      uint8
+		IsFree        uint8
 	}
 	Counted       uint64
 	Account       uint32
@@ -110,26 +111,28 @@ type bpfTerms struct {
 	Floor         uint64
 	Capped        uint64
 	Rate          uint32
-	Life          uint32
+	Round         uint32
 	Tallies       [2][64]uint64
 	CappedTallies [2][64]uint64
 	NextAccount   uint32
 	Escaped       uint32
 }
 
+type bpfTuple struct {
+	_         structs.HostLayout
+	Local     [4]uint32
+	Peer      [4]uint32
+	LocalPort uint16
+	PeerPort  uint16
+}
+
 type bpfWaiter struct {
-	_     structs.HostLayout
-	Tuple struct {
-		_         structs.HostLayout
-		Local     [4]uint32
-		Peer      [4]uint32
-		LocalPort uint16
-		PeerPort  uint16
-	}
+	_         structs.HostLayout
+	Tuple     bpfTuple
 	Interface uint32
 	Namespace uint64
 	Account   uint32
-	Life      uint32
+	Round     uint32
 	Side      uint32
 	Want      uint32
 	Least     uint32

@@ -75,14 +75,11 @@ func readOptions(options []byte) (scale uint8, err error) {
 	return scale, nil
 }
 
-func TestTheStoreSeesNothingUnusual(t *testing.T) {
-	b := newTestbed(t, setup{})
-	end := b.capture()
-	b.client(etl).expectHeld(4, 500*coflow.KB, b.capacity)
-
+// expectUsual checks what the store has got from its clients, and returns how many of those packets only widened a window.
+func (b *testbed) expectUsual(packets [][]byte) (updates int) {
 	const syn, ack, push = 2, 16, 8
-	offers, updates, network := map[uint16]*offer{}, 0, binary.BigEndian
-	for _, packet := range end() {
+	offers, network := map[uint16]*offer{}, binary.BigEndian
+	for _, packet := range packets {
 		segment := packet[4*(packet[0]&15):]
 		if packet[9] != unix.IPPROTO_TCP || network.Uint16(segment[2:]) != storePort {
 			continue
@@ -90,7 +87,7 @@ func TestTheStoreSeesNothingUnusual(t *testing.T) {
 		port, flags, acked, units := network.Uint16(segment), segment[13], network.Uint32(segment[8:]), uint32(network.Uint16(segment[14:]))
 		scale, err := readOptions(segment[20 : 4*(segment[12]>>4)])
 		if err != nil || flags&^(syn|ack|push) != 0 || network.Uint16(segment[18:]) != 0 || packet[8] != 64 {
-			t.Fatalf("the store has got %x: %v", packet, err)
+			b.Fatalf("the store has got %x: %v", packet, err)
 		}
 		o := offers[port]
 		if flags&syn != 0 {
@@ -106,10 +103,19 @@ func TestTheStoreSeesNothingUnusual(t *testing.T) {
 		} else if found {
 			continue
 		} else if len(o.edges) > 0 && int32(o.edges[o.ack]-edge) >= 1<<o.scale {
-			t.Errorf("the window of port %d has shrunk by %d bytes", port, o.edges[o.ack]-edge)
+			b.Errorf("the window of port %d has shrunk by %d bytes", port, o.edges[o.ack]-edge)
 		}
 		o.edges[acked], o.ack = edge, acked
 	}
+	return updates
+}
+
+func TestTheStoreSeesNothingUnusual(t *testing.T) {
+	b := newTestbed(t, setup{})
+	end := b.capture()
+	b.client(etl).expectHeld(4, 500*coflow.KB, b.capacity)
+
+	updates := b.expectUsual(end())
 	if updates == 0 {
 		t.Error("no window was widened")
 	}
