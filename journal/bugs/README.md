@@ -297,6 +297,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW19: Listing a server again shrank its window](in-place/listing-again-shrank-a-window.md)
 - 2027-01-10 [ZW13: A lost turn was never asked for again](in-place/a-lost-turn-was-never-asked-for-again.md)
 - 2027-01-10 [ZK10: Short waits added up to a time-out](in-place/short-waits-added-up-to-a-time-out.md)
+- 2027-01-10 [ZW11: An entry of IPv6 held IPv4](in-place/an-entry-of-ipv6-held-ipv4.md)
 
 ## Clients and commands
 
@@ -852,6 +853,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OU2: A cancel in place dropped the last bytes from the count](counts/a-cancel-in-place-dropped-the-last-bytes.md)
 - 2027-01-10 [An outage dropped a coflow's second seal (ZC2)](endings/an-outage-dropped-the-second-seal.md)
 - 2027-01-10 [An upgrade dropped the calls that agents held (ZO1)](endings/an-upgrade-dropped-what-agents-held.md)
+- 2027-01-10 [ZW3: Two hosts took each other for a store](counts/two-hosts-took-each-other-for-a-store.md)
+- 2027-01-10 [ZW4: A coordinator's callers were external](counts/a-coordinators-callers-were-external.md)
+- 2027-01-10 [ZW20: A rerouted connection went unbilled](counts/a-rerouted-connection-went-unbilled.md)
 
 ## Tests
 

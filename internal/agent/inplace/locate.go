@@ -15,6 +15,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/machine"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 )
 
@@ -126,8 +127,12 @@ func (s *Service) locateHosts(ctx context.Context) {
 		return
 	}
 	var servers []string // These are where agents and coordinators listen, the agents first.
+	var aliases []netip.Addr
 	for _, entry := range entries {
 		servers = append(servers, entry.Address)
+		if !entry.Expired {
+			aliases = append(aliases, machine.SplitAliases(entry.Aliases)...)
+		}
 	}
 	for _, c := range s.node.Current().Coordinators {
 		servers = append(servers, c.API, c.Raft, c.Agents)
@@ -155,7 +160,7 @@ func (s *Service) locateHosts(ctx context.Context) {
 	}
 	l.hosts, l.exempt = hosts, exempt
 	s.agent.WithLock(func() { s.hosts = hosts })
-	err := s.kernel.SetCluster(own, slices.Collect(maps.Keys(hosts)), exempt)
+	err := s.kernel.SetCluster(own, slices.Collect(maps.Keys(hosts)), aliases, exempt)
 	if err != nil {
 		s.log.Warn("cannot tell the kernel of the hosts, so unclaimed connections may begin unscheduled", "error", err)
 	}

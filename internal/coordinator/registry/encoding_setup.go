@@ -171,7 +171,7 @@ func (d *decoder) tenant(t *storev1.Tenant) Tenant {
 
 func encodeHost(h Host) *storev1.Host {
 	return &storev1.Host{
-		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
+		Id: uint32(h.ID), Name: h.Name, Address: h.Address, Aliases: h.Aliases, Capacity: float64(h.Capacity), Draining: h.Draining, JoinKey: encodeToken(h.JoinKey),
 		ExpiredAt: int64(h.ExpiredAt), Mode: uint32(h.Mode), Displaced: h.Displaced, NameInDns: h.NameInDNS, Rack: h.Rack, Released: h.Released,
 		Arrived: h.Arrived,
 	}
@@ -179,7 +179,7 @@ func encodeHost(h Host) *storev1.Host {
 
 func (d *decoder) host(h *storev1.Host) Host {
 	return Host{
-		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
+		ID: coflow.Host(h.Id), Name: h.Name, Address: h.Address, Aliases: h.Aliases, Capacity: coflow.Rate(h.Capacity), Draining: h.Draining, JoinKey: d.token(h.JoinKey),
 		ExpiredAt: coflow.Time(h.ExpiredAt), Mode: narrow[coflow.Mode](d, h.Mode), Displaced: h.Displaced, NameInDNS: h.NameInDns, Rack: h.Rack,
 		Released: h.Released, Arrived: h.Arrived,
 	}

@@ -44,6 +44,7 @@ type Host struct {
 	ID       coflow.Host
 	Name     string
 	Address  string      // where peers dial its agent; empty until known
+	Aliases  string      // see machine.JoinAliases
 	Capacity coflow.Rate // of each port, or 0 to take the agent's word
 	Mode     coflow.Mode // the host's own mode, or 0 if it follows the cluster's
 	Rack     string      // or empty

@@ -43,6 +43,7 @@ type ClientConfig struct {
 	Members []string    // the coordinators' addresses for agents; those in the directory are dialled too
 	TLS     *tls.Config // shows the host's certificate, and accepts only a coordinator's
 	Address string      // where peers reach this agent, for the leader to publish
+	Aliases string      // see machine.JoinAliases
 	Build   string      // the version of the software
 	// Directory is the last one that OnDirectory gave, if the agent has saved it. Only what differs is fetched.
 	Directory wire.Directory

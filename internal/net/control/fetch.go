@@ -46,7 +46,7 @@ func (c *Client) adopt(r directoryCopy) {
 func (c *Client) sendHello(s *session) {
 	s.base = new(c.directoryCopy)
 	s.pages = nil
-	hello := &wire.Hello{Address: c.config.Address, Build: c.config.Build, Protocols: compat.Supported(), Pages: c.directoryCopy.digests}
+	hello := &wire.Hello{Address: c.config.Address, Aliases: c.config.Aliases, Build: c.config.Build, Protocols: compat.Supported(), Pages: c.directoryCopy.digests}
 	if s.offered != nil && s.offered.Whole == wholeDigest(hello.Pages) {
 		hello.Pages, hello.Whole = nil, s.offered.Whole
 	}

@@ -32,6 +32,19 @@ func (c *Client) SetMembers(addresses []string) {
 	c.dialMembers()
 }
 
+// SetAliases has the client connect anew if they have changed, since only a hello tells of them.
+func (c *Client) SetAliases(aliases string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if aliases == c.config.Aliases {
+		return
+	}
+	c.config.Aliases = aliases
+	for _, s := range c.sessions {
+		s.conn.NetConn().Close()
+	}
+}
+
 // dialMembers starts and stops connections to match wantedMembers.
 func (c *Client) dialMembers() {
 	if c.ctx == nil || c.ctx.Err() != nil {

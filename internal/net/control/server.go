@@ -380,7 +380,7 @@ func (s *Server) takeHello(a *agentConn, body []byte) error {
 // still running.
 func (s *Server) passHello(a *agentConn, hello *wire.Hello) {
 	if uplink := s.uplink.Load(); uplink != nil && s.leadership.Load().Relayed {
-		short := wire.Hello{Address: hello.Address, Build: hello.Build, Protocols: hello.Protocols}
+		short := wire.Hello{Address: hello.Address, Aliases: hello.Aliases, Build: hello.Build, Protocols: hello.Protocols}
 		uplink.offer(frameHello, a.host, short.Append)
 		uplink.flush()
 	} else if s.config.OnHello != nil && s.own.Load().Leading && a.inOnHello.TryLock() {

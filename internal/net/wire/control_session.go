@@ -39,6 +39,7 @@ func (s *Leadership) walk(f *fields) {
 // A Hello is an agent's first message to the coordinator that it believes to be the leader.
 type Hello struct {
 	Address   string       // where peers reach the agent
+	Aliases   string       // see machine.JoinAliases
 	Build     string       // the version of its software
 	Protocols compat.Range // that the agent speaks
 	// Pages lists the pages of the directory that the agent holds. An agent that wants no directory lists none.
@@ -65,6 +66,7 @@ func (h *Hello) walk(f *fields) {
 	rows(f, 3, &h.Pages, (*PageDigest).pack, (*PageDigest).unpack)
 	nested(f, 5, &h.Protocols, walkRange)
 	integer(f, 6, &h.Whole)
+	text(f, 7, &h.Aliases)
 }
 
 func (p *PageDigest) pack(r *row) int {
@@ -156,6 +158,7 @@ type HostEntry struct {
 	Host    coflow.Host
 	Name    string
 	Address string // of its data port
+	Aliases string // see machine.JoinAliases
 	Drained bool   // the host takes no new coflows
 	Expired bool   // the host has been silent for so long that its address may be another's
 	// Capacity is that of each port, or 0 if the operator has left it to the agent's configuration.
@@ -227,6 +230,7 @@ func (e *HostEntry) walk(f *fields) {
 	text(f, 10, &e.Rack)
 	double(f, 11, &e.Uplink)
 	boolean(f, 12, &e.Latecomer)
+	text(f, 13, &e.Aliases)
 	boolean(f, 30, &e.Released)
 }
 

@@ -35,8 +35,8 @@ struct endpoint {
 };
 
 // In the map of the cluster, an address with port 0 is a host of the cluster. One with a port is where an agent or a coordinator listens.
-// One with OWN_ADDRESS for its port is an address by which the others know this host.
-enum special_port { OWN_ADDRESS = 0xffff };
+// One with OWN_ADDRESS for its port is an address by which the others know this host. One with ALIAS is any host's further address.
+enum special_port { ALIAS = 0xfffe, OWN_ADDRESS = 0xffff };
 
 static __always_inline bool after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
 

@@ -406,6 +406,7 @@ type bpfSocketInfo struct {
 type bpfSpecialPort uint32
 
 const (
+	bpfSpecialPortALIAS       bpfSpecialPort = 65534
 	bpfSpecialPortOWN_ADDRESS bpfSpecialPort = 65535
 )
 

@@ -7,7 +7,6 @@
 #include "state.h"
 #include "tcp.h"
 
-#define AF_INET 2
 #define SOCK_DONE (1ul << 1) // TCP has taken the peer's FIN.
 #define LEAST_REACH 16384
 #define REACH_MICROSECONDS 2048
@@ -27,21 +26,6 @@ static __always_inline bool is_handshaking(struct __sk_buff *skb, struct tuple *
 static __always_inline bool is_shut_for_writing(__u32 state)
 {
 	return 1 << state & (1 << BPF_TCP_FIN_WAIT1 | 1 << BPF_TCP_FIN_WAIT2 | 1 << BPF_TCP_CLOSING | 1 << BPF_TCP_LAST_ACK);
-}
-
-static __always_inline struct tuple tuple_of(struct sock *sk)
-{
-	struct sock_common *common = &sk->__sk_common;
-	struct tuple t = {.local_port = bpf_htons(common->skc_num), .peer_port = common->skc_dport};
-	if (common->skc_family == AF_INET) {
-		t.local[2] = t.peer[2] = bpf_htonl(0xffff);
-		t.local[3] = common->skc_rcv_saddr;
-		t.peer[3] = common->skc_daddr;
-	} else if (bpf_core_field_exists(common->skc_v6_daddr)) {
-		bpf_core_read(t.local, sizeof t.local, &common->skc_v6_rcv_saddr);
-		bpf_core_read(t.peer, sizeof t.peer, &common->skc_v6_daddr);
-	}
-	return t;
 }
 
 // wants_errors reports whether the socket has IP_RECVERR or IPV6_RECVERR.

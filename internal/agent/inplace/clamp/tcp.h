@@ -6,6 +6,7 @@
 
 #include "basics.h"
 
+#define AF_INET 2
 #define CONGESTION_NAME 16
 
 // The loader finds these fields in the running kernel by name.
@@ -137,6 +138,21 @@ static __always_inline struct bpf_sock *find_socket(struct __sk_buff *skb, struc
 		return NULL;
 	}
 	return sk;
+}
+
+static __always_inline struct tuple tuple_of(struct sock *sk)
+{
+	struct sock_common *common = &sk->__sk_common;
+	struct tuple t = {.local_port = bpf_htons(common->skc_num), .peer_port = common->skc_dport};
+	if (common->skc_family == AF_INET) {
+		t.local[2] = t.peer[2] = bpf_htonl(0xffff);
+		t.local[3] = common->skc_rcv_saddr;
+		t.peer[3] = common->skc_daddr;
+	} else if (bpf_core_field_exists(common->skc_v6_daddr)) {
+		bpf_core_read(t.local, sizeof t.local, &common->skc_v6_rcv_saddr);
+		bpf_core_read(t.peer, sizeof t.peer, &common->skc_v6_daddr);
+	}
+	return t;
 }
 
 static __always_inline __u64 namespace_of(struct tcp_sock *tp) { return ((struct sock *)tp)->__sk_common.skc_net.net->net_cookie; }

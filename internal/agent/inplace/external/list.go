@@ -11,21 +11,34 @@ import (
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
+// IPv4 has its mapped form in the same table, where an entry for all of it keeps any wider one of IPv6 from covering it.
+var (
+	allOfIPv4 = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+	noPorts   = config.Ports{{First: 1, Last: 0}}
+)
+
 // SetList replaces the addresses that count as external. A connection that both lists have is never let go in between.
 func (k *Kernel) SetList(list config.Destinations) error {
 	if err := list.Check(); err != nil {
 		return err
 	}
 	trie, wanted := k.loaded.Maps["external_list"], map[bpfPrefix]bool{}
+	prefixes := []netip.Prefix{allOfIPv4}
 	for _, d := range list {
+		prefixes = append(prefixes, d.Prefix)
+	}
+	for _, prefix := range prefixes {
 		var value bpfPortRanges
-		ranges := list.PortsAt(d.Prefix)
+		ranges := list.PortsAt(prefix)
+		if len(ranges) == 0 {
+			ranges = noPorts
+		}
 		for i := range value.First {
 			r := ranges[min(i, len(ranges)-1)]
 			value.First[i], value.Last[i] = r.First, r.Last
 		}
-		wanted[keyOf(d.Prefix)] = true
-		if err := trie.Put(keyOf(d.Prefix), value); err != nil {
+		wanted[keyOf(prefix)] = true
+		if err := trie.Put(keyOf(prefix), value); err != nil {
 			return err
 		}
 	}
