@@ -293,11 +293,12 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [Unit probes had no slack](in-place/unit-probes-had-no-slack.md)
 - 2027-01-10 [A boot's first agent could die before its kernel had a floor](in-place/a-boots-first-agent-left-no-floor.md)
 - 2027-01-10 [ZK8: A refused FIN shut an upload for good](in-place/a-refused-fin-shut-an-upload.md)
-- 2027-01-10 [ZW1, ZK6, ZK14, ZG2: A debt stopped all of a user's external connections](in-place/a-debt-stopped-all-of-a-users-connections.md)
+- 2027-01-10 [ZW1, ZK6, ZK14, ZG2, YR5: A debt stopped all of a user's external connections](in-place/a-debt-stopped-all-of-a-users-connections.md)
 - 2027-01-10 [ZW19: Listing a server again shrank its window](in-place/listing-again-shrank-a-window.md)
 - 2027-01-10 [ZW13: A lost turn was never asked for again](in-place/a-lost-turn-was-never-asked-for-again.md)
 - 2027-01-10 [ZK10: Short waits added up to a time-out](in-place/short-waits-added-up-to-a-time-out.md)
 - 2027-01-10 [ZW11: An entry of IPv6 held IPv4](in-place/an-entry-of-ipv6-held-ipv4.md)
+- 2027-01-10 [YR4, ZK15: External connections' first windows passed the cap](in-place/first-windows-passed-the-cap.md)
 
 ## Clients and commands
 
@@ -856,6 +857,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW3: Two hosts took each other for a store](counts/two-hosts-took-each-other-for-a-store.md)
 - 2027-01-10 [ZW4: A coordinator's callers were external](counts/a-coordinators-callers-were-external.md)
 - 2027-01-10 [ZW20: A rerouted connection went unbilled](counts/a-rerouted-connection-went-unbilled.md)
+- 2027-01-10 [YR2: The bytes in a SYN to an external server were not billed](counts/the-bytes-in-a-syn-were-not-billed.md)
 
 ## Tests
 

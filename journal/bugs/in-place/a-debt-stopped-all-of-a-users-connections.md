@@ -1,10 +1,12 @@
-# A debt stopped all of a user's external connections (ZW1, ZK6, ZK14, ZG2)
+# A debt stopped all of a user's external connections (ZW1, ZK6, ZK14, ZG2, YR5)
 
 2027-01-10
 
 **Found by.** Three testers independently: of the outside world, of the kernel path, and of the guards between tenants.
 
 **How it showed.** After the manual's step from `observe` to `enforce`, eight downloads under a cap got no byte for 17 to 24 s. Listing a server again did the same, and so did one connection with Multipath TCP or a translated address, or a crowd that opened under a low cap.
+
+A tester who kept a record of the promises then showed that it loses payload too (YR5). A debt of over five minutes kept a closed upload's window shut until Linux gave the socket up. Package `clamp` has no such wait, by reading: a waiting flow gets the gate's probes, or with no agent one unit and the floor, and each resets TCP's back-off.
 
 **Cause.** Every byte that passed was charged, also through a window that we had never lowered. The debt had no bound, no turn was dealt until it was paid, and a deep one shut the trickle too.
 

@@ -13,13 +13,19 @@ import (
 // A floor that has been lowered to this cap is far slower than a crowded machine.
 const lowCap = 2 * coflow.Mbps
 
-// killAgentUnderLowCap has the tenant etl wait at its cap until the agent is dead.
-func (b *testbed) killAgentUnderLowCap() {
+// awaitLowCap returns a client of the tenant etl, once that is held to the cap.
+func (b *testbed) awaitLowCap() *client {
 	b.apply(fmt.Sprintf("[tenants.etl]\ncap = '%s'", must(config.Rate(lowCap).MarshalText())), false)
 	c := b.client(etl)
 	b.await("the cap bound", func() bool {
 		return b.together(1, func() error { return c.get(200 * coflow.KB) }) > lowCap.Time(150*coflow.KB)
 	})
+	return c
+}
+
+// killAgentUnderLowCap has the tenant etl wait at its cap until the agent is dead.
+func (b *testbed) killAgentUnderLowCap() {
+	c := b.awaitLowCap()
 	from := c.downloaded.Load()
 	defer b.repeat(1, func() error { return c.get(200 * coflow.KB) })()
 	b.await("the connection was busy", func() bool { return c.downloaded.Load() > from+50e3 || b.Failed() })

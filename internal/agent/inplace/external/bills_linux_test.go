@@ -8,6 +8,9 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
@@ -72,6 +75,34 @@ func TestABillIsExactHoweverItsConnectionBeginsAndEnds(t *testing.T) {
 	if billed != moved {
 		t.Error("the bill is too high")
 	}
+}
+
+// YR2.
+func TestTheBytesInASYNAreBilled(t *testing.T) {
+	b := newTestbed(t, setup{})
+	b.run(storeHost, "sh", "-ec", "echo 3 >/proc/sys/net/ipv4/tcp_fastopen")
+	listener, _ := b.replaceStore()
+	b.check(must(listener.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) {
+		b.check(unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_FASTOPEN, 10))
+	}))
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { must(0, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_FASTOPEN_CONNECT, 1)) })
+	}}
+	const request, answer = 1000, 500
+	for range 20 {
+		b.exchange(listener, func() (c net.Conn) {
+			b.check(b.on(0)(func() (err error) {
+				c, err = dialer.Dial("tcp", b.storeAddress.String())
+				return err
+			}))
+			return c
+		}, request, answer)
+		b.moved.Add(request + answer)
+	}
+	if must(b.network.TCPCounts("TCPFastOpenActive"))["TCPFastOpenActive"] == 0 {
+		t.Fatal("no SYN had bytes")
+	}
+	b.expectUsage(cluster.DefaultTenant)
 }
 
 func second(_ int, err error) error { return err }

@@ -68,7 +68,7 @@ type bpfConnection struct {
 	Flags         [2]uint8
 	HasStamps     uint8
 	LinkAddresses [12]uint8
-	_             [2]byte
+	BeginsShut    [2]uint8
 	Interface     uint32
 	IpStart       [3]uint32
 	Stamp         uint32

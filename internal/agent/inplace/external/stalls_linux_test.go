@@ -106,18 +106,23 @@ func (c *client) fetchWithoutEnd(n int) (finish func()) {
 	}
 }
 
-// pairs opens connections of etl with the store's host, and returns the near end and the far end of each.
-func (b *testbed) pairs(n int) (all [][2]*net.TCPConn) {
+// replaceStore puts a bare listener in the store's place. Its function opens a connection of etl's to that.
+func (b *testbed) replaceStore() (listener net.Listener, dial func() net.Conn) {
 	b.store.Listener.Close()
-	var listener net.Listener
 	b.check(b.on(storeHost)(func() (err error) {
 		listener, err = netns.ListenTCP(b.storeAddress.String())
 		return err
 	}))
-	defer listener.Close()
-	dial := b.client(etl).http.Transport.(*http.Transport).DialContext
+	b.Cleanup(func() { listener.Close() })
+	transport := b.client(etl).http.Transport.(*http.Transport)
+	return listener, func() net.Conn { return must(transport.DialContext(b.ctx, "", "")).(*countedConn).Conn }
+}
+
+// pairs returns the near end and the far end of so many connections with the store's host.
+func (b *testbed) pairs(n int) (all [][2]*net.TCPConn) {
+	listener, dial := b.replaceStore()
 	for range n {
-		near, far := must(dial(b.ctx, "", "")).(*countedConn).Conn, must(listener.Accept())
+		near, far := dial(), must(listener.Accept())
 		b.Cleanup(func() { near.Close(); far.Close() })
 		all = append(all, [2]*net.TCPConn{near.(*net.TCPConn), far.(*net.TCPConn)})
 	}
@@ -244,4 +249,47 @@ func TestTheAccountsOfTheLastReleaseAreTakenOver(t *testing.T) {
 	b.check(os.Rename(must(filepath.Glob(filepath.Join(pins, "external_layout_*")))[0], filepath.Join(pins, external.ReleasedLayout)))
 	restart()
 	b.expectUsage("etl")
+}
+
+// exchange has a new connection carry a request and then an answer.
+func (b *testbed) exchange(listener net.Listener, dial func() net.Conn, request, answer int64) {
+	var server sync.WaitGroup
+	defer server.Wait()
+	server.Go(func() {
+		far := must(listener.Accept())
+		defer far.Close()
+		must(0, errors.Join((&object{size: request}).verify(io.LimitReader(far, request)), send(far, answer)))
+	})
+	near := dial()
+	defer near.Close()
+	b.check(errors.Join(send(near, request), (&object{size: answer}).verify(near)))
+}
+
+// YR4, and ZK15. Each connection had two segments each way, whatever its owner owed.
+func TestConnectionsThatFitTheirFirstWindowsKeepToTheCap(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const size, connections = 2000, 400
+	for name, c := range map[string]struct {
+		request, answer int64
+		isAbsent        bool
+	}{"uploads": {size, 1, false}, "downloads": {1, size, false}, "uploads with no agent": {size, 1, true}, "downloads with no agent": {1, size, true}} {
+		t.Run(name, func(t *testing.T) {
+			b, count := newTestbed(t, setup{}), coflow.Bytes(connections)
+			if c.isAbsent {
+				b.killAgentUnderLowCap()
+				count /= 4
+			} else {
+				b.awaitLowCap()
+			}
+			listener, dial := b.replaceStore()
+			began := time.Now()
+			for range count {
+				b.exchange(listener, dial, c.request, c.answer)
+			}
+			if took, least := time.Since(began), lowCap.Time(count*size*3/4-60*coflow.KB); took < least {
+				t.Errorf("the connections took %v, want at least %v", took, least)
+			}
+		})
+	}
 }
