@@ -861,6 +861,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Tests
 
+- 2027-01-10 [TestPromises failed after an election that nobody had injected](tests/an-election-that-nobody-injected.md)
 - 2027-01-05 [S0: A test took good bytes for wrong ones](tests/a-test-took-good-bytes-for-wrong.md)
 - 2027-01-05 [R20: A limit on slow hosts was a coin toss](tests/a-limit-on-slow-hosts-was-a-coin-toss.md)
 - 2027-01-05 [A30: The audit excused more than the promises do](tests/the-audit-excused-more-than-the-promises.md)

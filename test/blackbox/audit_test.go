@@ -5,6 +5,7 @@ import (
 	"flag"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -122,4 +123,21 @@ func exercise(c *cluster, r *record, rounds []round, random *rand.Rand, start fu
 	giveUp()
 	<-probing
 	r.length = r.now()
+	c.noteElections(r)
+}
+
+var leading = regexp.MustCompile(`time=(\S+) level=INFO msg=leading `)
+
+func (c *cluster) noteElections(r *record) {
+	for _, n := range c.coordinators {
+		for _, line := range leading.FindAllSubmatch(c.site.Read(n.LogFile), -1) {
+			at, err := time.Parse(time.RFC3339, string(line[1]))
+			n.must(err)
+			if at.After(r.began) {
+				r.elections = append(r.elections, at.Sub(r.began))
+			}
+		}
+	}
+	slices.Sort(r.elections)
+	c.t.Logf("members began to lead at %v", r.elections)
 }

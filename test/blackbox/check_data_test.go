@@ -203,9 +203,10 @@ func serviceRollback(r *record) (v verdict) {
 }
 
 // mayBeUnheard reports whether a leader may have lacked some host's report during s. It cannot tell which hosts a job has used,
-// and it trusts a restarted agent a second after it has heard it.
+// and it trusts a restarted agent a second after it has heard it. A new leader has heard nobody, whatever has caused its election.
 func (r *record) mayBeUnheard(s span) bool {
-	return slices.ContainsFunc(r.faults, func(x fault) bool {
+	isYoung := func(elected moment) bool { return s.overlaps(span{elected - tick, elected + settleTime}) }
+	return slices.ContainsFunc(r.elections, isYoung) || slices.ContainsFunc(r.faults, func(x fault) bool {
 		return x.effects&(stopsLeases|restarts|losesLeader) != 0 && s.overlaps(span{x.from, x.to + settleTime + time.Second})
 	})
 }

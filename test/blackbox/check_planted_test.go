@@ -128,6 +128,8 @@ func TestEveryCheckFires(t *testing.T) {
 			s.flow.receiver.err = broken
 		}},
 		{"service_rollback", "", func(s cleanRecord) { s.withhold(failover+second/2, "h1 is unheard") }},
+		{"service_rollback", "", func(s cleanRecord) { s.elections = []moment{30 * second}; s.withhold(30*second, "h1 is unheard") }},
+		{"service_rollback", "with every host heard", func(s cleanRecord) { s.elections = []moment{26 * second}; s.withhold(30*second, "h1 is unheard") }},
 		{"service_rollback", "with no reason", func(s cleanRecord) { s.withhold(failover+second/2, "") }},
 		{"service_rollback", "with every host heard", func(s cleanRecord) { s.withhold(30*second, "h1 is unheard") }},
 		{"service_rollback", "lost 1.1s", func(s cleanRecord) {

@@ -139,6 +139,8 @@ type record struct {
 	calls  []call
 	faults []fault
 	stalls []span // of the machine
+	// elections are when members began to lead, by their own logs. A busy machine causes some that no fault explains.
+	elections []moment
 }
 
 // Terms are what the operator has been told about the cluster.
