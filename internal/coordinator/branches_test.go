@@ -109,10 +109,10 @@ func TestALostTenantsBytesAreBilledToNoOther(t *testing.T) {
 		book.LearnForks(leader.Directory().Forks)
 		book.AddUsed(tenant, application, 100)
 	}
-	report := &wire.Report{Incarnation: 1, Seq: 1, Full: true}
-	book.TakeUsed(report)
-	if len(report.Used) != 2 || report.Used[0].Tenant != report.Used[1].Tenant {
-		t.Fatalf("the number is not repeated in %+v", report.Used)
+	book.Hear(wire.Balance{Known: true})
+	report := &wire.Report{Incarnation: 1, Seq: 1, Full: true, Statement: book.Statement()}
+	if used := report.Statement.Accounts[0].Used; len(used) != 2 || used[0].Tenant != used[1].Tenant {
+		t.Fatalf("the number is not repeated in %+v", used)
 	}
 	leader.TakeReport(report)
 	var rows []*apiv1.UsageRow

@@ -133,8 +133,8 @@ func encodeUse(use usage.Saved) *storev1.UnsavedUse {
 		return nil
 	}
 	out := &storev1.UnsavedUse{Version: use.Version, After: use.After}
-	for _, b := range use.Batches {
-		batch := &storev1.UnsavedUse_Batch{Agent: b.Agent, Number: b.Number}
+	for _, b := range use.Accounts {
+		batch := &storev1.UnsavedUse_Batch{Agent: b.Agent, Number: b.Number, Follows: b.Follows}
 		for _, u := range b.Used {
 			batch.Rows = append(batch.Rows, &storev1.UnsavedUse_Row{Tenant: uint32(u.Tenant), Application: []byte(u.Application), Bytes: int64(u.Bytes), Branch: uint64(u.Branch)})
 		}
@@ -143,20 +143,27 @@ func encodeUse(use usage.Saved) *storev1.UnsavedUse {
 		}
 		out.Batches = append(out.Batches, batch)
 	}
+	for _, o := range use.Offsets {
+		out.Offsets = append(out.Offsets, &storev1.UnsavedUse_Offset{Coflow: uint64(o.Coflow), Flow: uint64(o.Flow), Attempt: o.Attempt, Bytes: int64(o.Bytes)})
+	}
 	return out
 }
 
 func decodeUse(in *storev1.UnsavedUse) usage.Saved {
 	use := usage.Saved{Version: in.GetVersion(), After: in.GetAfter()}
 	for _, b := range in.GetBatches() {
-		batch := usage.Batch{Agent: b.Agent, Number: b.Number}
+		batch := usage.Account{Account: wire.Account{AccountName: wire.AccountName{Agent: b.Agent, Number: b.Number}, Follows: b.Follows}}
 		for _, u := range b.Rows {
 			batch.Used = append(batch.Used, wire.Used{Tenant: coflow.Tenant(u.Tenant), Application: string(u.Application), Bytes: coflow.Bytes(u.Bytes), Branch: coflow.Branch(u.Branch)})
 		}
 		for _, u := range b.Unanswered {
 			batch.Unanswered = append(batch.Unanswered, usage.Unanswered{Life: coflow.Life(u.Life), Coflow: coflow.ID(u.Coflow), Tenant: coflow.Tenant(u.Tenant), Bytes: coflow.Bytes(u.Bytes)})
 		}
-		use.Batches = append(use.Batches, batch)
+		use.Accounts = append(use.Accounts, batch)
+	}
+	for _, o := range in.GetOffsets() {
+		key := coflow.FlowKey{Coflow: coflow.ID(o.Coflow), Flow: coflow.FlowID(o.Flow), Attempt: o.Attempt}
+		use.Offsets = append(use.Offsets, usage.Offset{FlowKey: key, Bytes: coflow.Bytes(o.Bytes)})
 	}
 	return use
 }

@@ -2,10 +2,12 @@ package tunnel_test
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -74,5 +76,30 @@ func TestADrainedHostsUsageIsInTheLog(t *testing.T) {
 	}
 	if charged < size {
 		t.Errorf("the ledger has %d of %d bytes", charged, size)
+	}
+}
+
+// ZO3
+func TestARemovalIsExactOnlyIfTheDrainedHostIsHeard(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	b := newTestbed(t)
+	for _, name := range []string{"h0", "h1"} {
+		must(b.Admin.Admin().PutHost(b.ctx, &apiv1.PutHostRequest{Name: name, Draining: new(true)}))
+	}
+	b.await("both were drained", func() bool {
+		hosts := must(b.Admin.Admin().GetStatus(b.ctx, &apiv1.GetStatusRequest{Hosts: true})).Hosts
+		return hosts[0].Drained && hosts[1].Drained
+	})
+	namesALoss := func(removed string) bool {
+		must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: removed}))
+		return strings.Contains(must(b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})).LowerBound, "lost")
+	}
+	if namesALoss("h1") {
+		t.Error("a host that was drained and heard has left a gap")
+	}
+	must(b.Inject(b.ctx, fault.KillAgent, 0))
+	if !namesALoss("h0") {
+		t.Error("a host that fell silent after its drain has left no gap")
 	}
 }

@@ -48,6 +48,8 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 		out.Kind = &storev1.Command_Absent{Absent: encodeAbsent(c)}
 	case PutJobs:
 		out.Kind = &storev1.Command_PutJobs{PutJobs: encodePutJobs(c)}
+	case Statements:
+		out.Kind = &storev1.Command_Statements{Statements: &storev1.Statements{All: each(c, encodeStatement)}}
 	case Use:
 		out.Kind = &storev1.Command_Use{Use: &storev1.Use{All: each(c, encodeUsed)}}
 	case BatchedUse:
@@ -150,6 +152,8 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return decodeAbsent(kind.Absent)
 	case *storev1.Command_PutJobs:
 		return decodePutJobs(kind.PutJobs)
+	case *storev1.Command_Statements:
+		return Statements(each(kind.Statements.GetAll(), decodeStatement))
 	case *storev1.Command_Use:
 		return decodeUse(kind.Use)
 	case *storev1.Command_Expire:

@@ -14,6 +14,7 @@ func encodeConfigure(c Configure) *storev1.Configure {
 		Revision: c.Revision, Epoch: c.Epoch, Protocol: uint32(c.Protocol), Admins: each(c.Admins, encodeToken),
 		Generation: c.Generation, Life: uint64(c.Life), Era: c.Era, Tenants: each(c.Tenants, encodeTenant), Hosts: each(c.Hosts, encodeHost),
 		RemoveTenants: convert[uint32](c.RemoveTenants), RemoveHosts: convert[uint32](c.RemoveHosts), Branch: uint64(c.Branch),
+		Statements: each(c.Statements, encodeStatement),
 	}
 	if s := c.Settings; s != nil {
 		out.Settings = &storev1.Settings{Policy: uint32(s.Policy), Slice: s.Slice, Scale: s.Scale, Lease: int64(s.Lease), ShareLag: int64(s.ShareLag), Mode: uint32(s.Mode)}
@@ -59,6 +60,7 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 		Revision: in.Revision, Epoch: in.Epoch, Protocol: narrow[compat.Protocol](d, in.Protocol), Admins: each(in.Admins, d.token),
 		Generation: in.Generation, Life: coflow.Life(in.Life), Era: in.Era, Tenants: each(in.Tenants, d.tenant), Hosts: each(in.Hosts, d.host),
 		RemoveTenants: convert[coflow.Tenant](in.RemoveTenants), RemoveHosts: convert[coflow.Host](in.RemoveHosts), Branch: coflow.Branch(in.Branch),
+		Statements: each(in.Statements, decodeStatement),
 	}
 	if in.Owners != nil {
 		c.Owners = new(each(in.Owners.All, func(r *storev1.OwnerRule) coflow.OwnerRule {

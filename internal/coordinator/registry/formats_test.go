@@ -6,6 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/compat/compattest"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
@@ -79,6 +80,7 @@ func TestFormatsArePinned(t *testing.T) {
 	pinCommand[Absent](t, "absent")
 	pinCommand[Use](t, "use")
 	pinCommand[BatchedUse](t, "batched-use")
+	pinCommand[Statements](t, "statements")
 	pinCommand[Expire](t, "expire")
 	pinCommand[Configure](t, "configure")
 
@@ -89,10 +91,11 @@ func TestFormatsArePinned(t *testing.T) {
 	live.Turnover = 1013
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, cutShortUpTo: 1031, absent: compattest.Filled[Absent](),
-		usedBatches: compattest.Filled[[]UsedBatch](),
-		quotas:      []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
-		unsettled:   []*record{{Coflow: Coflow{ID: 1029}, live: &liveState{progress: plan.Progress{WithSums: 1030}}}},
-		live:        []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
+		usedBatches: compattest.Filled[[]UsedBatch](), gaps: []Span{{1032, 1033}}, formerPayers: []formerPayer{{1034, "former"}},
+		accounts:  []hostAccount{{wire.AccountName{Agent: 1035, Number: 1036}, 1037, compattest.Filled[[]wire.Used](), true, 1038}},
+		quotas:    []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
+		unsettled: []*record{{Coflow: Coflow{ID: 1029}, live: &liveState{progress: plan.Progress{WithSums: 1030}}}},
+		live:      []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},
 		usage: []Usage{{1026, "tenant", "application", 1027}}, archives: []endedRun{{1028, [][]byte{appendEnded(nil, &ended)}}},
 	}

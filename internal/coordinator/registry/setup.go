@@ -247,6 +247,7 @@ type Configure struct {
 	Hosts         []Host   // likewise
 	RemoveTenants []coflow.Tenant
 	RemoveHosts   []coflow.Host
+	Statements    []Statement // the latest of the hosts that are removed
 }
 
 // eraBits rests on this: no cluster registers 2^20 coflows in a second.
@@ -273,10 +274,20 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.revive()
 		r.closedUpTo = max(r.clock, coflow.Arrival(0).Add(now)) // The tickets of lost coflows may be in use.
 	}
+	if r.hasAccounts() {
+		r.closeChains(now, c)
+		r.noteFormerPayers(c)
+	}
+	if c.Era != 0 && next.Protocol() >= firstWithAccounts {
+		r.noteLostHistory(now)
+	}
 	r.noteDepartures(c)
 	r.clearNamesakes(next)
 	before := r.setup
 	r.setSetup(next)
+	if r.hasAccounts() && before.Protocol() < firstWithAccounts {
+		r.openAccounts(now, before.Protocol())
+	}
 	cluster := r.cluster()
 	cluster.ClosedUpTo = r.dropQuotas(now, before)
 	r.observer.Configure(cluster)

@@ -31,6 +31,9 @@ type Snapshot struct {
 	absent            Absent
 	jobs              []*pastRuns
 	usage             []Usage
+	accounts          []hostAccount
+	gaps              []Span
+	formerPayers      []formerPayer
 	usedBatches       []UsedBatch
 	intactFrom        coflow.ID // Only a snapshot of protocol 11 has it. Coflows with lower IDs are revived.
 }
@@ -42,6 +45,7 @@ func (r *Registry) Snapshot() *Snapshot {
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		turnover: r.turnover, absent: r.absent,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, cutShortUpTo: r.cutShortUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
+		accounts: r.sortedAccounts(), gaps: r.gaps, formerPayers: r.formerPayers,
 	}
 	for _, q := range r.quotas {
 		q.redeemed = slices.Clone(q.redeemed)
@@ -85,6 +89,7 @@ func (s *Snapshot) Encode() []byte {
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
 		CutShortUpTo: uint64(s.cutShortUpTo),
 		Absent:       encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
+		Accounts: each(s.accounts, encodeHostAccount), Gaps: each(s.gaps, encodeSpan), FormerPayers: each(s.formerPayers, encodeFormerPayer),
 	})
 	// Protobuf messages that are laid end to end merge, so the coflows need not all be converted at once. One may have
 	// millions of ranges.
@@ -146,6 +151,10 @@ func Restore(data []byte) (*Registry, error) {
 		}
 	}
 	r.departures, r.absent, r.usedBatches = s.departures, s.absent, s.usedBatches
+	r.gaps, r.formerPayers = s.gaps, s.formerPayers
+	for _, a := range s.accounts {
+		r.accounts[a.host] = a
+	}
 	r.quotas, r.clock, r.closedUpTo, r.cutShortUpTo = s.quotas, s.clock, s.closedUpTo, s.cutShortUpTo
 	for _, q := range s.quotas {
 		if !s.setup.allows(q) {
@@ -259,6 +268,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover), absent: decodeAbsent(in.Absent),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), cutShortUpTo: coflow.ID(in.CutShortUpTo), jobs: each(in.Jobs, decodePastRuns),
 		usage: each(in.Usage, decodeUsage), usedBatches: each(in.UsedBatches, decodeUsedBatch), archives: each(in.Archives, decodeEndedRun),
+		accounts: each(in.Accounts, decodeHostAccount), gaps: each(in.Gaps, decodeSpan), formerPayers: each(in.FormerPayers, decodeFormerPayer),
 	}
 	return s, d.err
 }

@@ -13,13 +13,14 @@ import (
 // Starts records the agents that a leader has heard, and numbers those that are new. The registry keeps one for each host.
 type Starts []plan.Start
 
-func (news Starts) apply(r *Registry, _ coflow.Time) (Coflow, error) {
+func (news Starts) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	for _, s := range news {
 		last, recorded := r.starts[s.Host]
 		if _, member := r.setup.Host(s.Host); member && (!recorded || last.Incarnation != s.Incarnation) {
 			r.turnover++
 			s.Number = r.turnover
 			r.starts[s.Host] = s
+			r.noteFirstAgent(now, s.Host, s.Incarnation)
 			r.observer.Started(s)
 		}
 	}

@@ -127,7 +127,7 @@ func (r *Registry) raiseFinalCount(now coflow.Time, n finalCount) {
 	}
 	if _, kept := r.ended[n.coflow]; kept {
 		r.amendEnded(n.coflow, raise)
-	} else if c := r.unsettled[n.coflow]; c != nil && r.tenants[c.Tenant] != nil {
+	} else if c := r.unsettled[n.coflow]; c != nil && (r.tenants[c.Tenant] != nil || r.hasAccounts()) {
 		*c = raise(*c)
 	}
 	if n.settled {
@@ -145,7 +145,7 @@ func (r *Registry) raiseLateFigures(c *record, n finalCount) {
 		c.Busiest = max(c.Busiest, min(c.Busiest+rise, n.service))
 	}
 	c.Busiest = max(c.Busiest, n.busiest)
-	if rise > 0 {
-		r.tenants[c.Tenant].jobs.amend(&c.Coflow, n.service)
+	if a := r.tenants[c.Tenant]; rise > 0 && a != nil {
+		a.jobs.amend(&c.Coflow, n.service)
 	}
 }

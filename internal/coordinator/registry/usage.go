@@ -13,7 +13,7 @@ import (
 )
 
 // The ledger has the bytes that each tenant's applications have had delivered on each day. A registered coflow's bytes
-// enter it with the very entry that raises its count, so they count exactly once. All others come in a Use.
+// enter it with the very entry that raises its count, so they count exactly once. All others come in Statements.
 //
 // The reasons are in journal/decisions/inferred-coflows.md.
 
@@ -185,17 +185,6 @@ func (r *Registry) Usage(by Caller, first, last Day, enough int) (rows []Usage, 
 	return rows, 0
 }
 
-// DaysWithLosses returns those of some days on which a host has lost records of bytes, in order.
-func (r *Registry) DaysWithLosses(first, last Day) (days []Day) {
-	for day, tenants := range r.ledger.days {
-		if day >= first && day <= last && tenants[""][coflow.LostRecords] != nil {
-			days = append(days, day)
-		}
-	}
-	slices.Sort(days)
-	return days
-}
-
 // byPlainName returns all of a day's rows, with those that are withheld from a tenant added to its others.
 func (l *ledger) byPlainName(day Day) []Usage {
 	var sums ledger
@@ -250,13 +239,12 @@ func (r *Registry) charge(now coflow.Time, tenant coflow.Tenant, application str
 	if n <= 0 {
 		return nil
 	}
-	owner, _ := r.setup.Tenant(tenant)
-	l, day := &r.ledger, DayOf(now)
-	if row := l.days[day][owner.Name][application]; row != nil {
+	l, day, payer := &r.ledger, DayOf(now), r.payer(tenant)
+	if row := l.days[day][payer][application]; row != nil {
 		row.bytes += n
 		return row
 	}
-	row := l.add(Usage{day, owner.Name, l.rowName(day, owner.Name, application), n})
+	row := l.add(Usage{day, payer, l.rowName(day, payer, application), n})
 	for len(l.days) > maxDays || l.rows > maxUsageRows && len(l.days) > 1 {
 		l.dropOldestDay()
 	}
@@ -307,31 +295,6 @@ func applicationOf(name string) string {
 		return name[:first+1+second]
 	}
 	return name[:first]
-}
-
-// Use adds bytes that belong to no registered coflow. It must not be proposed again if its fate is unknown.
-type Use []Used
-
-// Used is what one application has had delivered since the last Use.
-type Used struct {
-	Tenant      coflow.Tenant
-	Application string
-	Bytes       coflow.Bytes
-}
-
-func (all Use) apply(r *Registry, now coflow.Time) (Coflow, error) {
-	for _, u := range all {
-		r.charge(now, u.Tenant, u.Application, u.Bytes)
-	}
-	return Coflow{}, nil
-}
-
-func encodeUsed(u Used) *storev1.Used {
-	return &storev1.Used{Tenant: uint32(u.Tenant), Application: u.Application, Bytes: int64(u.Bytes)}
-}
-
-func decodeUsed(u *storev1.Used) Used {
-	return Used{coflow.Tenant(u.Tenant), u.Application, coflow.Bytes(u.Bytes)}
 }
 
 func encodeUsage(u Usage) *storev1.Usage {

@@ -19,21 +19,6 @@ type Burst struct {
 	Waits []Wait // once it is over
 }
 
-// Used is what an application has received outside registered coflows, since the host last said so.
-type Used struct {
-	Tenant      coflow.Tenant
-	Application string
-	Bytes       coflow.Bytes
-	Branch      coflow.Branch // of the tenant's number, since a restore may give that out again before the bytes are told
-}
-
-func (u *Used) walk(f *fields) {
-	integer(f, 1, &u.Tenant)
-	text(f, 2, &u.Application)
-	integer(f, 3, &u.Bytes)
-	integer(f, 4, &u.Branch)
-}
-
 func (b *Burst) walk(f *fields) {
 	nested(f, 1, &b.Source, walkSource)
 	integer(f, 2, &b.BeganAt)

@@ -40,18 +40,16 @@ type Report struct {
 	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
 	// It is whole in every report.
 	UnsavedAcks []coflow.FlowKey
-	// UsedNumber, unless it is 0, numbers Used among the batches of the incarnation UsedBy. It is then repeated until the log has it.
-	UsedBy, UsedNumber uint64
-	// OwesFirstBatch says that the log has no batch of this agent yet, and so does not show that an earlier agent's disk is old.
-	OwesFirstBatch bool
+	Statement   Statement // about once a second
+	// OwesFirstAccount says that the log has no account of this agent yet, and so does not show that an earlier agent's disk is old.
+	OwesFirstAccount bool
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
 	Ports     [2]PortTotals // by side
 	Crossings []Crossing    // all of them, in every report
 	Shares    []Share       // about once a second, what they have gained since they were last told
-	Used      []Used        // about once a second, if there is any
-	Delays    []PathDelay   // likewise
+	Delays    []PathDelay   // about once a second, if there are any
 	Bursts    []Burst       // those that have ended, and with the counts those that run
 	Marks     []Watermark   // those that have risen, or all from a full report on. Like Acks, they may not fit in one.
 
@@ -240,8 +238,7 @@ type Lease struct {
 	AckRates []AckRate
 	// SavedAcks are those of the last report's UnsavedAcks that the log has.
 	SavedAcks []coflow.FlowKey
-	// NextUsed follows the host's last UsedNumber that the log has, which is from UsedBy. It is 0 if the log cannot hold such numbers.
-	UsedBy, NextUsed uint64
+	Balance   Balance
 	// Missing tells a Crowded host which others are silent or have just lost their records, and with them their sums.
 	Missing []coflow.Host
 

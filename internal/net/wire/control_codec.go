@@ -18,7 +18,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.Bursts = nil, nil, nil // Each report may keep its own, which are nearly always empty.
 	r.LastRows, r.Waits = nil, nil
-	r.Used, r.Delays, r.UnsavedAcks = nil, nil, nil
+	r.Statement, r.Delays, r.UnsavedAcks = Statement{}, nil, nil
 	return decode(src, r, (*Report).walk)
 }
 
@@ -49,14 +49,12 @@ func (r *Report) walk(f *fields) {
 	integer(f, 65, &r.LeaseAge)
 	boolean(f, 66, &r.LacksGrowth)
 	list(f, 81, &r.UnsavedAcks, walkKey)
-	integer(f, 82, &r.UsedNumber)
-	integer(f, 84, &r.UsedBy)
+	nested(f, 85, &r.Statement, (*Statement).walk)
 	rows(f, 89, &r.LastRows, (*HostCoflow).pack, (*HostCoflow).unpack)
 	list(f, 90, &r.Bursts, (*Burst).walk)
-	list(f, 91, &r.Used, (*Used).walk)
 	list(f, 95, &r.Delays, (*PathDelay).walk)
 	boolean(f, 97, &r.InPlaceFault)
-	boolean(f, 98, &r.OwesFirstBatch)
+	boolean(f, 98, &r.OwesFirstAccount)
 	rows(f, 99, &r.Waits, (*Wait).pack, (*Wait).unpack)
 }
 
@@ -238,8 +236,7 @@ func (l *Lease) walk(f *fields) {
 	boolean(f, 70, &l.KeepMarks)
 	integer(f, 74, &l.SavedUpTo)
 	list(f, 81, &l.SavedAcks, walkKey)
-	integer(f, 82, &l.NextUsed)
-	integer(f, 84, &l.UsedBy)
+	nested(f, 85, &l.Balance, (*Balance).walk)
 }
 
 func walkID(id *coflow.ID, f *fields) { integer(f, 1, id) }

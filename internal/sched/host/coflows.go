@@ -29,6 +29,7 @@ type Coflows struct {
 	nextReview coflow.Time           // or Never while there is nothing to review
 
 	finalCounts []*finalCount // See finalcounts.go.
+	stopping    bool          // See Stop.
 	answered    coflow.Time   // A leader has said if a coflow that came here before this time has ended.
 
 	// This is what remains of forgotten coflows.
@@ -197,7 +198,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 			return false
 		}
 		empty := closeEnded(now, c)
-		if !empty || c.holds > 0 && (c.state.Finished() || c.late.resetting) || now < c.activeAt+linger || c.askIfUnbilled() || c.late.awaitsBatch != 0 {
+		if !empty || c.holds > 0 && (c.state.Finished() || c.late.resetting) || now < c.activeAt+linger || c.askIfUnbilled() || c.late.awaitsAccount != 0 {
 			return false
 		}
 		cs.oldDeliveries.AddAll(c.ticket.Tenant, &c.ports[coflow.Ingress].outcomes)

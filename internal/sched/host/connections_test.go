@@ -38,10 +38,10 @@ func TestATenantsRefusedOrdersHideNoOtherTenantsLoss(t *testing.T) {
 
 var tunnelKey = coflow.FlowKey{Coflow: ticket.Coflow, Flow: coflow.FirstTunnelFlow}
 
-// billedLate returns what a host has billed as received after its coflow's end.
+// billedLate returns what a host has billed as received after its coflow's end, if its leases have no ledger behind them.
 func (a *testHost) billedLate() (n coflow.Bytes) {
-	for _, r := range a.reports {
-		for _, used := range r.Used {
+	for _, account := range a.Usage().Save().Accounts {
+		for _, used := range account.Used {
 			if used.Application == usage.LateApplication && used.Tenant == ticket.Tenant {
 				n += used.Bytes
 			}

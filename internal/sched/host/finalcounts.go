@@ -35,7 +35,7 @@ type lateBytes struct {
 	unnamed   bool        // See Counts.MayBeUnnamed.
 	toldLack  bool        // It has been told, or will be, that the count lacks bytes.
 
-	awaitsBatch uint64 // Its count must not settle until the log has this batch of bills, unless it is 0. See package usage.
+	awaitsAccount uint64 // Its count must not settle until the log has this account, unless it is 0. See package usage.
 
 	// It has received these since it was last known to be counted, or was last billed.
 	unbilled      coflow.Bytes
@@ -52,7 +52,7 @@ func (l *lateBytes) receive(now coflow.Time, n coflow.Bytes) {
 // outlivesItsEnd reports whether an ended coflow's count may rise by more than the leader has been told.
 func (c *hostCoflow) outlivesItsEnd() bool {
 	l := &c.late
-	return l.asks || c.state.Ended() && (l.awaitsBatch != 0 || c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || l.rose))
+	return l.asks || c.state.Ended() && (l.awaitsAccount != 0 || c.isCounted() && (c.open() > 0 || c.receiving() || c.holds > 0 || l.rose))
 }
 
 // askIfUnbilled reports whether an ended coflow has bytes that no leader has said how to count, and has the next report ask.
@@ -93,7 +93,11 @@ func (rp *reporter) hearIfCounted(c *hostCoflow, word wire.Counting) {
 	if !counted && (l.unbilled > 0 || l.retried) {
 		rp.tellLack(c)
 	}
-	if counted || word == wire.CutShort && (rp.full || l.unbilledSince <= rp.fullAt) { // Too little is the better error.
+	forgoes := word == wire.CutShort && (rp.full || l.unbilledSince <= rp.fullAt) // The count may have them, and too little is the better error.
+	if forgoes && (l.unbilled > 0 || l.retried) {
+		rp.usage.NoteLoss()
+	}
+	if counted || forgoes {
 		l.unbilled = 0
 	}
 	if counted || word == wire.CutShort && l.unbilled == 0 {
@@ -115,8 +119,8 @@ func (rp *reporter) findOutliving() {
 		if c.late.uncounted && (c.late.billed || c.late.retried) {
 			rp.tellLack(c)
 		}
-		if c.late.awaitsBatch != 0 && rp.usage.HasLogged(c.late.awaitsBatch) {
-			c.late.awaitsBatch = 0
+		if c.late.awaitsAccount != 0 && rp.usage.HasLogged(c.late.awaitsAccount) {
+			c.late.awaitsAccount = 0
 		}
 		if c.outlivesItsEnd() {
 			rp.retell(c)

@@ -18,7 +18,6 @@ func (c *crowd) lead(span time.Duration, budget, rate uint32) (ended coflow.Stat
 	for end := c.now + span; c.now < end; c.run(10 * ms) {
 		for _, a := range c.hosts {
 			c.leader.Hear(c.now, a.reports...)
-			c.billed += a.billedLate()
 			a.reports = nil
 		}
 		for _, start := range c.leader.Starts() {
@@ -225,8 +224,8 @@ func TestFlowsThatOutliveTheirCoflowAreCountedOnceAndNotExactlyUntilTheyEnd(t *t
 				c.lead(3*time.Second, 0, 0)
 				c.wantFinalCount(rounds, !failsOver)
 				c.wantNothingKept()
-				if c.billed != 0 {
-					t.Errorf("%d bytes are billed as well", c.billed)
+				if c.billed() != 0 {
+					t.Errorf("%d bytes are billed as well", c.billed())
 				}
 			})
 		}
@@ -254,8 +253,8 @@ func TestARetryAfterACountHasSettledIsBilledOnce(t *testing.T) {
 			c.finish(nil)
 			c.lead(3*time.Second, 0, 0)
 			c.wantEnd(1, retry, nil)
-			if c.billed != coflow.MB || c.saved.Service() != crowdFlows*crowdBytes || !c.saved.Outrun {
-				t.Errorf("%d bytes are billed, and the log has %+v", c.billed, c.saved)
+			if c.billed() != coflow.MB || c.saved.Service() != crowdFlows*crowdBytes || !c.saved.Outrun {
+				t.Errorf("%d bytes are billed, and the log has %+v", c.billed(), c.saved)
 			}
 			c.wantNothingKept()
 		})
@@ -281,7 +280,7 @@ func TestTheBytesOfACoflowThatBeganAfterItsHostsLeftReachTheLedger(t *testing.T)
 				c.inheritEnded()
 			}
 			c.lead(5*time.Second, 0, 0)
-			if got, want := c.saved.Service()+c.billed, coflow.Bytes(crowdFlows*crowdBytes); got != want || len(c.hosts[1].finished) != crowdFlows {
+			if got, want := c.saved.Service()+c.billed(), coflow.Bytes(crowdFlows*crowdBytes); got != want || len(c.hosts[1].finished) != crowdFlows {
 				t.Errorf("%d flows have arrived, and the ledger has %d bytes of %d", len(c.hosts[1].finished), got, want)
 			}
 		})
@@ -300,4 +299,12 @@ func (c *crowd) leadNobody(span time.Duration) {
 	for _, a := range c.hosts {
 		a.reports = nil
 	}
+}
+
+// billed returns what all hosts have billed after the coflow's end.
+func (c *crowd) billed() (n coflow.Bytes) {
+	for _, a := range c.hosts {
+		n += a.billedLate()
+	}
+	return n
 }

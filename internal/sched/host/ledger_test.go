@@ -28,6 +28,7 @@ type billing struct {
 	losesBills bool                 // The leader will not live to save them.
 	deaf       map[coflow.Host]bool // It gets no leases.
 	muted      map[coflow.Host]bool // Its reports are lost.
+	told       []registry.Statement
 	tickets    []coflow.Ticket
 	writers    []*writer
 	logged     int // watermarks in all checkpoints
@@ -120,12 +121,9 @@ func (b *billing) pass(span time.Duration) {
 func (b *billing) hear(reports []*wire.Report) {
 	b.leader.Hear(b.now, reports...)
 	for _, r := range reports {
-		if r.UsedNumber != 0 && !b.losesBills {
-			bill := registry.BatchedUse{Batches: []registry.UsedBatch{{Host: r.Host, Incarnation: r.UsedBy, Number: r.UsedNumber}}}
-			for _, u := range r.Used {
-				bill.Use = append(bill.Use, registry.Used{Tenant: u.Tenant, Application: u.Application, Bytes: u.Bytes})
-			}
-			b.apply(bill)
+		if !r.Statement.IsZero() && !b.losesBills {
+			b.told = append(b.told, registry.Statement{Host: r.Host, Statement: r.Statement})
+			b.apply(registry.Statements(b.told[len(b.told)-1:]))
 		}
 	}
 }
@@ -139,9 +137,9 @@ func (b *billing) lead() {
 		propose(registry.Starts(starts), last)
 	}
 	b.leader.Plan(b.now, func(l *wire.Lease) {
-		if batch := b.registry.UsedBatches()[l.Host]; !b.deaf[l.Host] {
+		if !b.deaf[l.Host] {
 			l.KeepMarks = slices.ContainsFunc(b.proposed, func(p proposal) bool { return b.now-p.at > plan.LateSave })
-			l.UsedBy, l.NextUsed = batch.Incarnation, batch.Number+1
+			l.Balance = b.registry.Balance(l.Host)
 			b.hosts[l.Host].Lease(b.now, l)
 		}
 	})
@@ -360,6 +358,9 @@ func TestAReceiverDoesNotBillWhatACountThatWasCutShortMayHave(t *testing.T) {
 	b.cut(false, 1)
 	b.pass(4 * time.Second)
 	b.wantCount(ticket.Coflow, 1000, 1000)
+	if len(b.registry.Gaps(registry.Span{})) == 0 {
+		t.Error("the receiver has given up bytes that the count may lack, and the day passes for exact")
+	}
 }
 
 func TestADeadBystanderPutsNoSmallCoflowsWatermarksIntoTheLog(t *testing.T) {
@@ -590,6 +591,8 @@ func TestTheLedgerHasEachDeliveredByteOnceWhateverFails(t *testing.T) {
 				b.write(w, 0, true)
 			}
 			b.pass(8 * time.Second)
+			dice.Shuffle(len(b.told), func(i, j int) { b.told[i], b.told[j] = b.told[j], b.told[i] })
+			b.apply(registry.Statements(b.told)) // Each comes once more, late.
 			for _, w := range b.writers {
 				sent += w.out.offset
 				if w.in != nil {

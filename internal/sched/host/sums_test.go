@@ -22,7 +22,6 @@ const (
 // A crowd has host 0 send host 1 more flows than their budget for marks. A leader hears both.
 type crowd struct {
 	*testNet
-	billed    coflow.Bytes // after the coflow's end, in the reports that lead has taken
 	terms     uint64
 	logged    coflow.State // the coflow's, once a later leader is to know that it has ended
 	logStalls bool         // No checkpoint of lead is saved.

@@ -166,7 +166,7 @@ type countFacts struct {
 	allHeardSince, presentHeardSince coflow.Time
 
 	turnover        Turnover
-	owingTurnover   Turnover       // that of the agents alone whose first batch of bills the log lacks
+	owingTurnover   Turnover       // that of the agents alone whose first account the log lacks
 	absent          []coflow.Host  // in order
 	presentTurnover Turnover       // that of the hosts in contact alone
 	lastLeft        coflow.Time    // when the last of the hosts that are now absent became so
@@ -181,7 +181,7 @@ func (p *Planner) countFacts() *countFacts {
 			since = 0
 		}
 		facts.allHeardSince = min(facts.allHeardSince, since)
-		if h.owesBatch {
+		if h.owesAccount {
 			facts.owingTurnover = max(facts.owingTurnover, cmp.Or(h.start(), math.MaxUint64))
 		}
 		if h.isHeard(p.plannedAt) {
@@ -207,7 +207,7 @@ func (p *Planner) isToldBy(heardSince coflow.Time, c *finalCount) bool {
 	return heardSince > c.lastRowAt && !p.hasUntoldCounts(c.tenant)
 }
 
-// isToldByAll also waits for the first batch of each agent that is younger than the coflow. An earlier one's disk may have saved
+// isToldByAll also waits for the first account of each agent that is younger than the coflow. An earlier one's disk may have saved
 // some of the count's bytes, and would bill them if it came back before the log showed it to be old. See package usage.
 func (p *Planner) isToldByAll(facts *countFacts, c *finalCount) bool {
 	return facts.owingTurnover <= c.birth && p.isToldBy(facts.allHeardSince, c)

@@ -13,14 +13,14 @@ import (
 // before it has heard one. So it saves such bytes, and the next agent asks. But a disk may be old: an agent may have had the answer
 // since, and have acted on it.
 //
-// The invariant: saved bytes belong to a batch that has not been sent, and the log has that batch before an answer takes effect.
+// The invariant: saved bytes belong to an account, and they take effect only while the log has not passed that.
 //
-//   - Bytes that are to be billed go into that very batch, and the log takes each batch once.
-//   - If the count takes them, the batch is sent even if it is empty, and the host keeps the count from settling until the log has it.
-//   - Every agent sends a first batch, so that the log shows that a disk from before its time is old. No count from before its time
+//   - Bytes that are to be billed raise a total of that very account, so it does no harm if two agents add them.
+//   - If the count takes them, the next account is opened, and the host keeps the count from settling until the log has that.
+//   - Every agent tells its first account, so that the log shows that a disk from before its time is old. No count from before its time
 //     settles until the log has that.
 //
-// An agent drops the saved batches that the log has or has passed, and their bytes with them. See journal/decisions/a-bill-outlives-its-agent.md.
+// See journal/decisions/a-bill-outlives-its-agent.md.
 
 // maxUnanswered bounds the coflows whose bytes an agent saves, since each save has them all.
 const maxUnanswered = 256
@@ -66,8 +66,8 @@ func (b *Book) Unanswered() (ids []coflow.ID) {
 	for id := range b.unanswered {
 		ids = append(ids, id)
 	}
-	for _, batch := range b.unlogged {
-		for _, u := range batch.Unanswered {
+	for _, a := range b.earlier {
+		for _, u := range a.Unanswered {
 			ids = append(ids, u.Coflow)
 		}
 	}
@@ -77,17 +77,16 @@ func (b *Book) Unanswered() (ids []coflow.ID) {
 
 // AnswerInherited takes a leader's word on the bytes that earlier agents have left of a coflow, and reports whether there were any.
 func (b *Book) AnswerInherited(id coflow.ID, billed bool) (found bool) {
-	for i := range b.unlogged {
-		batch := &b.unlogged[i]
-		at := slices.IndexFunc(batch.Unanswered, func(u Unanswered) bool { return u.Coflow == id })
+	for i := range b.earlier {
+		a := &b.earlier[i]
+		at := slices.IndexFunc(a.Unanswered, func(u Unanswered) bool { return u.Coflow == id })
 		if at < 0 {
 			continue
 		}
-		if u := batch.Unanswered[at]; billed && u.Bytes > 0 {
-			row := wire.Used{Tenant: u.Tenant, Application: LateApplication, Branch: b.forks.OfTenant(u.Tenant), Bytes: u.Bytes}
-			batch.Used = append(slices.Clip(batch.Used), row)
+		if u := a.Unanswered[at]; billed && u.Bytes > 0 { // A Saved may share the old lists.
+			a.Used = add(slices.Clone(a.Used), wire.Used{Tenant: u.Tenant, Application: LateApplication, Branch: b.forks.OfTenant(u.Tenant), Bytes: u.Bytes})
 		}
-		batch.Unanswered = slices.Concat(batch.Unanswered[:at], batch.Unanswered[at+1:]) // A Saved may share the old list.
+		a.Unanswered = slices.Concat(a.Unanswered[:at], a.Unanswered[at+1:])
 		found = true
 		b.version++
 	}
@@ -95,24 +94,16 @@ func (b *Book) AnswerInherited(id coflow.ID, billed bool) (found bool) {
 }
 
 // Counted says that a coflow's count takes all its bytes so far. It must not settle until HasLogged holds for the result, unless that is 0.
-func (b *Book) Counted(id coflow.ID) (batch uint64) {
+func (b *Book) Counted(id coflow.ID) (account uint64) {
 	if !b.AnswerInherited(id, false) && !b.HasUnanswered(id) {
 		return 0
 	}
 	delete(b.unanswered, id)
-	b.owed = true
+	b.ForgetOffsets(func(key coflow.FlowKey) bool { return key.Coflow == id })
+	b.awaited = b.open.Number + 1
 	b.version++
-	return b.number + 1
+	return b.awaited
 }
-
-// HasLogged reports whether the log has one of this agent's batches, and so all before it, or cannot hold any.
-func (b *Book) HasLogged(number uint64) bool {
-	isIt := func(one Batch) bool { return one.Agent == b.self && one.Number == number }
-	return !b.isConfirmed || number <= b.number && !slices.ContainsFunc(b.unlogged, isIt)
-}
-
-// IsOwed reports whether a batch should go with the next report.
-func (b *Book) IsOwed() bool { return b.owed && b.isConfirmed }
 
 func (b *Book) saveSoon() {
 	b.version++

@@ -20,15 +20,19 @@ const StandingApplication = "(standing)"
 type Book struct {
 	shares     []wire.Share // since the host started
 	toldShares []wire.Share // the same, as of the last TakeShares
-	used       []wire.Used
 	bursts     []wire.Burst
 	forks      coflow.Forks
-	batches
+	accounts
+
+	unanswered map[coflow.ID]Unanswered // They belong to the open account.
+	pressing   uint64                   // the version in which they last rose, or passed on to a later account
+	offsets    map[coflow.FlowKey]coflow.Bytes
 }
 
 // NewBook returns an empty one for an incarnation of the host's agent.
 func NewBook(incarnation uint64) Book {
-	return Book{batches: batches{self: incarnation, owed: true, unanswered: map[coflow.ID]Unanswered{}}}
+	first := wire.Account{AccountName: wire.AccountName{Agent: incarnation, Number: 1}}
+	return Book{accounts: accounts{open: first, awaited: 1}, unanswered: map[coflow.ID]Unanswered{}, offsets: map[coflow.FlowKey]coflow.Bytes{}}
 }
 
 // AddShare adds to what a tenant has received on this host, and has been entitled to.
@@ -72,31 +76,6 @@ func (b *Book) TakeShares() (gains []wire.Share) {
 
 // LearnForks says whose the tenants' numbers are from now on.
 func (b *Book) LearnForks(forks coflow.Forks) { b.forks = forks }
-
-// AddUsed counts bytes that an application has moved in a standing or an inferred coflow, or after its coflow's end.
-// No leader counts those.
-func (b *Book) AddUsed(tenant coflow.Tenant, application string, n coflow.Bytes) {
-	branch := b.forks.OfTenant(tenant)
-	isSame := func(u wire.Used) bool {
-		return u.Tenant == tenant && u.Branch == branch && u.Application == application
-	}
-	if len(b.used) >= maxApplications && application != coflow.LostRecords && !slices.ContainsFunc(b.used, isSame) {
-		application = ""
-	}
-	i := slices.IndexFunc(b.used, isSame)
-	if i < 0 {
-		i = len(b.used)
-		b.used = append(b.used, wire.Used{Tenant: tenant, Application: application, Branch: branch})
-	}
-	b.used[i].Bytes += n
-	b.version++
-}
-
-// NoteLoss has the ledger say that it may lack bytes of which no record is left.
-func (b *Book) NoteLoss() { b.AddUsed(coflow.NoTenant, coflow.LostRecords, 1) }
-
-// DoubtEarlierAgent says whether the host's last agent, if it had one, may have taken bytes with it that were in no record.
-func (b *Book) DoubtEarlierAgent(doubts bool) { b.doubtsEarlier = doubts }
 
 // AddBurst keeps a burst of an inferred coflow, if a report has room for it.
 func (b *Book) AddBurst(source coflow.Source, one wire.Burst) {

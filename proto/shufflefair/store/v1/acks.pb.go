@@ -89,8 +89,9 @@ type UnsavedUse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	// The agent of the last batch that the log was known to have.
-	After         uint64              `protobuf:"varint,2,opt,name=after" json:"after,omitempty"`
-	Batches       []*UnsavedUse_Batch `protobuf:"bytes,3,rep,name=batches" json:"batches,omitempty"`
+	After         uint64               `protobuf:"varint,2,opt,name=after" json:"after,omitempty"`
+	Batches       []*UnsavedUse_Batch  `protobuf:"bytes,3,rep,name=batches" json:"batches,omitempty"`
+	Offsets       []*UnsavedUse_Offset `protobuf:"bytes,4,rep,name=offsets" json:"offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *UnsavedUse) GetAfter() uint64 {
 func (x *UnsavedUse) GetBatches() []*UnsavedUse_Batch {
 	if x != nil {
 		return x.Batches
+	}
+	return nil
+}
+
+func (x *UnsavedUse) GetOffsets() []*UnsavedUse_Offset {
+	if x != nil {
+		return x.Offsets
 	}
 	return nil
 }
@@ -509,12 +517,14 @@ func (x *UnsavedUse_Unanswered) GetBytes() int64 {
 	return 0
 }
 
+// An account. Those of protocol 14 did not rise once they had been told.
 type UnsavedUse_Batch struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Agent         uint64                   `protobuf:"varint,1,opt,name=agent" json:"agent,omitempty"`
 	Number        uint64                   `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
 	Rows          []*UnsavedUse_Row        `protobuf:"bytes,3,rep,name=rows" json:"rows,omitempty"`
 	Unanswered    []*UnsavedUse_Unanswered `protobuf:"bytes,4,rep,name=unanswered" json:"unanswered,omitempty"`
+	Follows       bool                     `protobuf:"varint,5,opt,name=follows" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +587,82 @@ func (x *UnsavedUse_Batch) GetUnanswered() []*UnsavedUse_Unanswered {
 	return nil
 }
 
+func (x *UnsavedUse_Batch) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+// The accounts or the unanswered bytes have a stream's bytes below an offset.
+type UnsavedUse_Offset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coflow        uint64                 `protobuf:"varint,1,opt,name=coflow" json:"coflow,omitempty"`
+	Flow          uint64                 `protobuf:"varint,2,opt,name=flow" json:"flow,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt" json:"attempt,omitempty"`
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedUse_Offset) Reset() {
+	*x = UnsavedUse_Offset{}
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedUse_Offset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedUse_Offset) ProtoMessage() {}
+
+func (x *UnsavedUse_Offset) ProtoReflect() protoreflect.Message {
+	mi := &file_shufflefair_store_v1_acks_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedUse_Offset.ProtoReflect.Descriptor instead.
+func (*UnsavedUse_Offset) Descriptor() ([]byte, []int) {
+	return file_shufflefair_store_v1_acks_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *UnsavedUse_Offset) GetCoflow() uint64 {
+	if x != nil {
+		return x.Coflow
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Offset) GetFlow() uint64 {
+	if x != nil {
+		return x.Flow
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Offset) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *UnsavedUse_Offset) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_shufflefair_store_v1_acks_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
@@ -586,12 +672,13 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"AcksRecord\x124\n" +
 	"\x04acks\x18\x01 \x03(\v2 .shufflefair.store.v1.CoflowAcksR\x04acks\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\fR\x05marks\x122\n" +
-	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\x94\x04\n" +
+	"\x03use\x18\x03 \x01(\v2 .shufflefair.store.v1.UnsavedUseR\x03use\"\xd7\x05\n" +
 	"\n" +
 	"UnsavedUse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12@\n" +
-	"\abatches\x18\x03 \x03(\v2&.shufflefair.store.v1.UnsavedUse.BatchR\abatches\x1am\n" +
+	"\abatches\x18\x03 \x03(\v2&.shufflefair.store.v1.UnsavedUse.BatchR\abatches\x12A\n" +
+	"\aoffsets\x18\x04 \x03(\v2'.shufflefair.store.v1.UnsavedUse.OffsetR\aoffsets\x1am\n" +
 	"\x03Row\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\rR\x06tenant\x12 \n" +
 	"\vapplication\x18\x02 \x01(\fR\vapplication\x12\x14\n" +
@@ -602,14 +689,20 @@ const file_shufflefair_store_v1_acks_proto_rawDesc = "" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x16\n" +
 	"\x06coflow\x18\x02 \x01(\x04R\x06coflow\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\rR\x06tenant\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x1a\xbc\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x1a\xd6\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x04R\x05agent\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x128\n" +
 	"\x04rows\x18\x03 \x03(\v2$.shufflefair.store.v1.UnsavedUse.RowR\x04rows\x12K\n" +
 	"\n" +
 	"unanswered\x18\x04 \x03(\v2+.shufflefair.store.v1.UnsavedUse.UnansweredR\n" +
-	"unanswered\"\x8e\x01\n" +
+	"unanswered\x12\x18\n" +
+	"\afollows\x18\x05 \x01(\bR\afollows\x1ad\n" +
+	"\x06Offset\x12\x16\n" +
+	"\x06coflow\x18\x01 \x01(\x04R\x06coflow\x12\x12\n" +
+	"\x04flow\x18\x02 \x01(\x04R\x04flow\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x8e\x01\n" +
 	"\n" +
 	"CoflowAcks\x124\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x1c.shufflefair.store.v1.TicketR\x06ticket\x12\x1a\n" +
@@ -647,7 +740,7 @@ func file_shufflefair_store_v1_acks_proto_rawDescGZIP() []byte {
 	return file_shufflefair_store_v1_acks_proto_rawDescData
 }
 
-var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_shufflefair_store_v1_acks_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_shufflefair_store_v1_acks_proto_goTypes = []any{
 	(*AcksRecord)(nil),            // 0: shufflefair.store.v1.AcksRecord
 	(*UnsavedUse)(nil),            // 1: shufflefair.store.v1.UnsavedUse
@@ -656,19 +749,21 @@ var file_shufflefair_store_v1_acks_proto_goTypes = []any{
 	(*UnsavedUse_Row)(nil),        // 4: shufflefair.store.v1.UnsavedUse.Row
 	(*UnsavedUse_Unanswered)(nil), // 5: shufflefair.store.v1.UnsavedUse.Unanswered
 	(*UnsavedUse_Batch)(nil),      // 6: shufflefair.store.v1.UnsavedUse.Batch
+	(*UnsavedUse_Offset)(nil),     // 7: shufflefair.store.v1.UnsavedUse.Offset
 }
 var file_shufflefair_store_v1_acks_proto_depIdxs = []int32{
 	2, // 0: shufflefair.store.v1.AcksRecord.acks:type_name -> shufflefair.store.v1.CoflowAcks
 	1, // 1: shufflefair.store.v1.AcksRecord.use:type_name -> shufflefair.store.v1.UnsavedUse
 	6, // 2: shufflefair.store.v1.UnsavedUse.batches:type_name -> shufflefair.store.v1.UnsavedUse.Batch
-	3, // 3: shufflefair.store.v1.CoflowAcks.ticket:type_name -> shufflefair.store.v1.Ticket
-	4, // 4: shufflefair.store.v1.UnsavedUse.Batch.rows:type_name -> shufflefair.store.v1.UnsavedUse.Row
-	5, // 5: shufflefair.store.v1.UnsavedUse.Batch.unanswered:type_name -> shufflefair.store.v1.UnsavedUse.Unanswered
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: shufflefair.store.v1.UnsavedUse.offsets:type_name -> shufflefair.store.v1.UnsavedUse.Offset
+	3, // 4: shufflefair.store.v1.CoflowAcks.ticket:type_name -> shufflefair.store.v1.Ticket
+	4, // 5: shufflefair.store.v1.UnsavedUse.Batch.rows:type_name -> shufflefair.store.v1.UnsavedUse.Row
+	5, // 6: shufflefair.store.v1.UnsavedUse.Batch.unanswered:type_name -> shufflefair.store.v1.UnsavedUse.Unanswered
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_store_v1_acks_proto_init() }
@@ -682,7 +777,7 @@ func file_shufflefair_store_v1_acks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shufflefair_store_v1_acks_proto_rawDesc), len(file_shufflefair_store_v1_acks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
