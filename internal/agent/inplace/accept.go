@@ -87,6 +87,9 @@ func (s *Service) awaitPrograms() bool {
 func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket coflow.Ticket, badTicket error) error {
 	tuple := h.Tuple.Mirror()
 	cl := s.byName[claimName{tuple, h.Serial, from}]
+	if h.Asks {
+		return s.answerQuestion(cl)
+	}
 	if cl == nil {
 		port := tuple.Local.Port()
 		switch judged := !key.Coflow.Standing(); {
@@ -148,5 +151,8 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 		}
 		return cl, err
 	}
-	return c.add(t, ticket) // The claim is over, but its last bytes must still be read.
+	if err := c.service.checkRoom(ticket.Tenant, t.membership); err != nil {
+		return nil, err
+	}
+	return c.add(t, ticket), nil // The claim is over, but its last bytes must still be read.
 }

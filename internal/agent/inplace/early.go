@@ -128,7 +128,7 @@ func (c *connection) mayPromise(t coflow.Ticket) bool {
 			return false
 		}
 	}
-	return c.service.claims[t.Tenant] < maxPerTenant && !c.State().Has(clamp.Shut|clamp.FinSent|clamp.FinSeen)
+	return c.service.claims[t.Tenant].open < maxPerTenant && !c.State().Has(clamp.Shut|clamp.FinSent|clamp.FinSeen)
 }
 
 // relabel leaves the connection no ask or credit for bytes that have yet to be written. Any new one goes with the new label.
@@ -172,7 +172,8 @@ func (cl *claim) checkPromise(now coflow.Time) {
 var lapses = []error{ErrUnavailable, ErrPort, ErrFull, ErrBroken, host.ErrTooManyFlows, host.ErrPeerLost}
 
 // noteRefusal takes the reason for which a claim is aborted that the other host has not taken up. After a lapse the connection
-// goes on without the claim, as it does if its program has waited and been refused. Otherwise a promised one is reset.
+// goes on without the claim, as it does if its program has waited and been refused. Otherwise a promised one is reset,
+// unless its program has given it up since.
 // No byte that still waits may escape to a host that encrypts, even if the claim has been released.
 func (cl *claim) noteRefusal(why error) {
 	c := cl.conn
@@ -180,7 +181,7 @@ func (cl *claim) noteRefusal(why error) {
 	isLapse := slices.ContainsFunc(lapses, func(lapse error) bool { return errors.Is(why, lapse) })
 	switch {
 	case !cl.isOnlyPromised() || c.State().Has(clamp.Gone):
-	case !isLapse || errors.Is(why, errEncrypts):
+	case !isLapse && !cl.closed || errors.Is(why, errEncrypts):
 		c.reset(why)
 		c.resetsPeer = true
 	case errors.Is(why, ErrBroken) && !cl.closed && c.interception == notIntercepted: // abort reports the others.

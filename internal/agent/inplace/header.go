@@ -21,6 +21,7 @@ type header struct {
 type headerText struct {
 	membership
 	ending
+	Asks bool `json:",omitempty"` // The flow is only a question. See cutshort.go.
 }
 
 // An ending is what a receiver must know before it confirms a flow. A sender that has news of it opens another flow.

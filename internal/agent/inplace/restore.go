@@ -115,10 +115,6 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.service.kernel.DeleteNote(key)
 		return
 	}
-	var cl *claim
-	if err == nil {
-		cl, err = c.add(saved.claimTerms, ticket)
-	}
 	if err != nil {
 		c.doubtBill()
 		c.service.commitBills()
@@ -126,6 +122,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.reportEscape(err)
 		return
 	}
+	cl := c.add(saved.claimTerms, ticket)
 	if cl.Ours {
 		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
@@ -143,7 +140,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 	if saved.Closed {
 		cl.sender = &sender{claim: cl, awaits: true, stage: draining}
 	} else {
-		cl.closed = false
+		cl.setClosed(false)
 		cl.start()
 		c.mustReset = c.mustReset || c.service.checkClearText(cl.membership, c.Tuple) != nil // The setting is newer than the claim.
 	}

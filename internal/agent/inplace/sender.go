@@ -192,7 +192,11 @@ func (s *sender) open(st clamp.State) {
 	if !s.isNew {
 		h.From = s.sent(st)
 	}
-	out, err := locked.Core().Sender.Open(locked.Now(), cl.ticket, newKey(cl.ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
+	ticket := cl.ticket
+	if cl.asksJudge() {
+		ticket, h.Asks, h.Brief = questionTicket, true, false
+	}
+	out, err := locked.Core().Sender.Open(locked.Now(), ticket, newKey(ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
 	if err != nil {
 		s.failed(err)
 		return
