@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/sched/home", "internal/sched/host", "internal/sched/plan", "internal/coordinator/reach"},
 	{"internal/sched/health", "internal/sched/verdict"},
 	{"internal/sched/gate"},
-	{"internal/sched/lane"},
+	{"internal/sched/lane", "internal/agent/inplace/cursor"},
 	{"internal/sched/policy"},
 	{"internal/net/wire", "internal/sched/trace"},
 	{"internal/coflow", "internal/net/bufchain", "internal/net/compat", "internal/net/machine", "proto/shufflefair/store"},
@@ -39,6 +39,7 @@ var layers = [][]string{
 
 // The cores are given time and messages and return decisions, which is what lets the simulator run the real ones.
 var cores = []string{
+	"internal/agent/inplace/cursor",
 	"internal/coflow",
 	"internal/consensus",
 	"internal/coordinator/inferred",

@@ -824,6 +824,11 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [U12: An agent's restart lost the usage of unclaimed traffic](counts/a-restart-lost-unclaimed-usage.md)
 - 2027-01-10 [LB2: An unanswered claim left bytes unbilled](counts/an-unanswered-claim-left-bytes-unbilled.md)
 - 2027-01-10 [MB1: An aborted claim had two ends, and a settled coflow's bytes went unseen](counts/an-aborted-claim-had-two-ends.md)
+- 2027-01-10 [ZR4: Bytes after a release went to the released claim](counts/bytes-after-a-release-went-to-the-claim.md)
+- 2027-01-10 [ZR2, ZK11: A released claim took all later downloads while the server's agent was away](counts/a-released-claim-took-later-downloads.md)
+- 2027-01-10 [ZK1: After 2 GB, a coflow's bytes went to the one before it](counts/gigabytes-went-to-the-earlier-claim.md)
+- 2027-01-10 [ZR9: A cancelled claim's download was billed to another tenant](counts/a-cancelled-promise-was-billed-to-another.md)
+- 2027-01-10 [ZG1: A download was billed twice or never if only one host listed its port](counts/hosts-that-differed-billed-twice-or-never.md)
 - 2027-01-10 [A kill took a finished claim's count](counts/a-kill-took-a-finished-claims-count.md)
 - 2027-01-10 [An empty batch made a kernel's book look old](counts/an-empty-batch-made-a-book-look-old.md)
 - 2027-01-09 [VF9: Usage was counted twice across an upgrade](counts/usage-was-counted-twice-across-an-upgrade.md)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel/deaths"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -120,7 +121,7 @@ func (s *Service) accept(key coflow.FlowKey, from coflow.Host, h header, ticket 
 		}
 	}
 	defer cl.conn.update()
-	if h.CutShort != "" {
+	if h.CutShort != "" && !cl.Released {
 		cl.doubt(h.CutShort)
 	}
 	if h.Closed && h.Ours {
@@ -140,11 +141,12 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 		t.Outer = outer
 	}
 	isNew := h.Ours && (!h.Closed || h.Promised && !h.Established) && h.Serial > c.serial
-	if cl := c.current(); isNew && cl != nil && cl.Ours {
+	if cl := c.current(); isNew && (cl != nil && cl.Ours || c.State().Has(clamp.Intercepted)) { // Only one host may count.
 		return nil, fmt.Errorf("%w: its other end has claimed it", ErrNotOwner)
 	}
 	if isNew {
 		defer c.takeLabel(h.Label)
+		t.Proposal, t.Upload = c.propose(h), h.Upload
 		cl, err := c.begin(t, ticket)
 		if err == nil {
 			cl.putOffFlowBack(h)

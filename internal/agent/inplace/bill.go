@@ -3,7 +3,6 @@ package inplace
 import (
 	"encoding/json"
 
-	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
@@ -16,9 +15,8 @@ import (
 // directions, from its kernel's totals: only that kernel knows the connection and its owner from the first byte, whichever
 // agents are down.
 //
-// Each delivered byte is settled in the connection's clamp.Bill, or is part of a claim that has a note, or is still due. A kill
-// keeps that true: the kernel takes the bills and the book of usage in one commit, before a report or the disk can have their bytes.
-// parts.go says which bytes are a claim's. The agent's lock guards all of it. See journal/bugs/counts/a-restart-lost-unclaimed-usage.md.
+// The kernel takes the cursors (count.go) and the book of usage in one commit, before a report or the disk can have their bytes. So after a
+// kill each byte is either in the book or ahead of its cursor. The agent's lock guards all of it. See journal/bugs/counts/a-restart-lost-unclaimed-usage.md.
 
 // A billing is what the next commit must have.
 type billing struct {
@@ -42,119 +40,41 @@ type keptBook struct {
 	Configured config.Rate // the capacity in the configuration at the time
 }
 
-// bill must run when a claim's inbound flow finishes.
-//
-// The kernel's totals lag behind the sequence numbers that measure a claim, and are read first. So any error is in the tenant's
-// favour, and lasts only until the totals have caught up.
-func (c *connection) bill() {
-	if !c.State().Has(clamp.Intercepted) {
-		for _, cl := range c.claims {
-			cl.billStanding()
-		}
-		return
+// billOwn takes bytes that belong to no claim of a program.
+func (c *connection) billOwn(n coflow.Bytes) {
+	n = c.settleFormerBill(n)
+	if n > 0 && c.interception != notIntercepted {
+		c.service.billing.add(c.payer(), n)
 	}
-	b := c.Bill()
-	if b.InDoubt {
-		c.Refresh()
-	}
-	due, known := c.Delivered()-b.Settled, true
-	for _, cl := range c.claims {
-		if cl.hasPart() {
-			part, isKnown := cl.measurePart()
-			due, known = due-part, known && isKnown
-		}
-	}
-	if !known || due <= 0 && !b.InDoubt {
-		return
-	}
-	c.saveEndsOfParts()
-	if b.InDoubt && due > 0 {
-		c.service.locked.Core().Book().NoteLoss()
-	} else if !b.InDoubt && (c.interception != notIntercepted || c.standingClaim() != nil) {
-		c.service.billing.due[c.payer()] += due
-	}
-	c.setBill(clamp.Bill{Settled: b.Settled + max(due, 0), LastClaim: b.LastClaim})
 }
 
 func (c *connection) payer() coflow.Source {
 	if cl := c.current(); cl != nil && cl.isUnclaimed() {
 		return cl.Source
 	}
-	if cl := c.standingClaim(); cl != nil {
-		return cl.standingSource()
-	}
 	return c.inferMembership().Source
 }
 
-// standingClaim returns the newest claim if a program has made it with a standing ticket, or else nil.
-func (c *connection) standingClaim() *claim {
-	if n := len(c.claims); n > 0 && !c.claims[n-1].isUnclaimed() && !c.claims[n-1].isJudged() {
-		return c.claims[n-1]
+// billStanding takes bytes of a claim with a standing ticket, whose coflow has no count.
+func (cl *claim) billStanding(side coflow.Side, n coflow.Bytes) {
+	if side == coflow.Egress || !cl.SenderBills {
+		cl.conn.service.billing.add(cl.standingSource(), n)
 	}
-	return nil
 }
 
 func (cl *claim) standingSource() coflow.Source {
 	return coflow.Source{Tenant: cl.ticket.Tenant, Application: usage.StandingApplication}
 }
 
-// billStanding is for a standing claim on a port that is not listed. Each host bills what it has sent, which it can measure by its
-// note alone. The slot's Bill then has the last claim that was billed, and how many of its bytes.
-func (cl *claim) billStanding() {
-	if !cl.SenderBills {
-		return
-	}
-	c, b := cl.conn, cl.conn.Bill()
-	if cl.Serial > b.LastClaim {
-		b.Settled = 0
-	}
-	if due := cl.acknowledged(c.State()) - b.Settled; due > 0 && cl.Serial >= b.LastClaim {
-		c.service.billing.due[cl.standingSource()] += due
-		c.setBill(clamp.Bill{Settled: b.Settled + due, LastClaim: cl.Serial})
-	}
+func (b *billing) add(payer coflow.Source, n coflow.Bytes) {
+	b.due[payer] += n
+	b.hasNewBills = true
 }
 
-// acknowledged is how many of the claim's outbound bytes the other host has.
-func (cl *claim) acknowledged(st clamp.State) coflow.Bytes {
-	n := cl.sentOffset(cl.beforeLabel(clamp.Earlier(st.Acked, st.Written)), st)
-	if cl.closed {
-		n = min(n, cl.Size)
-	}
-	return max(n, 0)
-}
-
-// awaitsBill reports whether the next agent would need a closed claim's note for a bill.
-func (cl *claim) awaitsBill() bool {
-	return cl.hasPart() || cl.SenderBills && cl.acknowledged(cl.conn.State()) < cl.Size
-}
-
-// billBeforeUnsaving must come before the claim's note goes.
-func (cl *claim) billBeforeUnsaving() {
-	switch c := cl.conn; {
-	case cl.hasPart():
-		cl.settlePart()
-		c.billLast()
-	case cl.SenderBills || cl == c.standingClaim():
-		c.billLast()
-	}
-}
-
-func (c *connection) setBill(b clamp.Bill) {
-	c.SetBill(b)
-	c.service.billing.hasNewBills = true
-}
-
-// doubtBill gives up the bytes that are due, since a coflow may have counted an unknown part of them.
-func (c *connection) doubtBill() {
-	b := c.Bill()
-	b.InDoubt = true
-	c.setBill(b)
-}
-
-// billLast must come before the connection's slot is freed.
-func (c *connection) billLast() {
-	c.bill()
-	if c.HasUncommittedBill() {
+// commitCursor must come before the connection's slot is freed, or a span's note goes.
+func (c *connection) commitCursor() {
+	if c.HasUncommittedCursor() {
+		c.service.billing.hasNewBills = true
 		c.service.commitBills()
 	}
 }

@@ -1,117 +1,201 @@
 package inplace
 
 import (
+	"slices"
+	"time"
+
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/cursor"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
-// Grants say little about what a connection has moved: TCP may leave them unused, and the floor needs none. So each direction of a claim
-// has a watermark, which is measured by TCP's own sequence numbers, which both hosts share and no restart of an agent disturbs.
+// Only the host that has opened a connection counts its bytes, in both directions, with a cursor.Cursor. Each claim of a program has
+// a span there, which is saved in its note. A coflow's spans become its watermarks, and all other bytes go on a bill (bill.go).
+//
+// A span begins and ends where its program stands, as this host's kernel shows. The server's host only proposes where the inbound
+// bytes of a new claim begin, since earlier answers may still be on their way. The agent's lock guards all of this.
 
-// A ruler turns one direction's sequence numbers, which wrap around, into offsets in a claim's bytes.
-type ruler struct {
-	Start  clamp.Seq // This is the claim's first byte.
-	Before int64     // The connection had carried about so many bytes before that.
+const (
+	// countPeriod is how often a busy claim's watermarks rise.
+	countPeriod = 50 * time.Millisecond
+	// proposalPatience is how long the cursor waits for a proposal. Without one, the claim has all that came after it was made.
+	proposalPatience = 10 * time.Second
+	// restPatience is how long a claim that has lost its flows waits for the rest of its bytes to pass.
+	restPatience = 30 * time.Second
+)
+
+// A proposal says how far the server had written when its host learnt of a claim.
+type proposal struct {
+	Proposes bool      `json:",omitempty"`
+	Written  clamp.Seq `json:",omitempty"`
 }
 
-// offset measures a sequence number that lies within 2 GB of the connection's present total.
-func (r ruler) offset(seq clamp.Seq, total int64) coflow.Bytes {
-	about := total - r.Before
-	return coflow.Bytes(about + int64(seq.Since(r.Start+clamp.Seq(about))))
-}
-
-// sentOffset measures a sequence number of the direction that leaves this host.
-func (cl *claim) sentOffset(seq clamp.Seq, st clamp.State) coflow.Bytes {
-	return cl.Outbound.offset(seq, st.AckedTotal)
-}
-
-// nextRuler starts a new claim after the bytes that have left, and after those that an earlier claim has yet to send.
-// The floor may have sent some of its own, if its label has come before it.
-func (c *connection) nextRuler(t claimTerms) ruler {
+// propose has none to make if the server may have answered a request of the claim, and no label says where.
+func (c *connection) propose(h header) proposal {
 	st := c.State()
-	start := clamp.Earlier(st.Sent, st.Written)
-	if label, written, isNew := c.NewLabel(); isNew && !t.Ours && t.Promised && label == t.Label {
-		start = clamp.Earlier(start, written)
+	if label, written, isNew := c.NewLabel(); isNew && h.Promised && label == h.Label {
+		return proposal{true, written}
 	}
-	for _, cl := range c.claims {
-		if (cl.sender != nil || cl.hasPart() && cl.hasTakenHold()) && cl.closed && cl.Size > 0 { // An empty one may have begun beyond the label.
-			start = start.Plus(int(max(cl.Size-cl.sentOffset(start, st), 0)))
+	return proposal{!h.Reserved && (!h.Promised || h.Ruler.offset(st.Received, st.ReceivedTotal) <= 0), st.Written}
+}
+
+// openCursor goes on from an earlier agent's position. A connection that is on no bill needs none before its first span.
+func (c *connection) openCursor(first cursor.Places) *cursor.Cursor {
+	if c.cursor == nil {
+		at, isKept := c.KeptCursor()
+		switch {
+		case isKept:
+		case c.State().Has(clamp.Intercepted):
+			at, c.formerBill = c.Origin(), c.FormerBill()
+		default:
+			at = first
+		}
+		c.cursor = cursor.New(at)
+	}
+	return c.cursor
+}
+
+// beginSpan is for a claim that a program has just made on this host. It takes over from an earlier claim, unless that is nil.
+func (cl *claim) beginSpan(earlier *claim) {
+	c, locked := cl.conn, cl.conn.service.locked
+	cl.Span = &cursor.Span{ID: cl.Serial, From: c.Standing(), Awaits: [2]bool{coflow.Egress: !cl.Promised, coflow.Ingress: true}}
+	if cl.Reserved {
+		cl.Span.From = c.Origin()
+	}
+	if earlier != nil {
+		cl.Span.Follows = earlier.Serial
+	}
+	c.openCursor(cl.Span.From).Begin(cl.Span)
+	for side := range cl.Marks {
+		cl.Marks[side] = locked.Core().Counts.NewNumber(locked.Now(), cl.ticket)
+	}
+}
+
+// settleSpan reports whether it has fixed the beginning of the claim's span, and has saved the claim.
+func (cl *claim) settleSpan(p proposal) bool {
+	c, span := cl.conn, cl.Span
+	if span == nil || span.IsSettled() {
+		return false
+	}
+	from := span.From[coflow.Ingress]
+	proposed := from
+	switch {
+	case p.Proposes && cl.Promised: // Gigabytes may have come since its label.
+		proposed = from.Nearest(uint32(p.Written))
+	case p.Proposes:
+		proposed = c.Standing()[coflow.Ingress].Nearest(uint32(p.Written))
+	}
+	if cl.hasTakenHold() || !cl.closed {
+		c.cursor.Settle(span, proposed)
+	} else {
+		c.cursor.Withdraw(span)
+	}
+	_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
+	for _, other := range c.claims {
+		if other != cl && other.Span != nil && proposed.Since(from) > 0 { // Its bounds may have moved too.
+			_ = other.save()
 		}
 	}
-	return ruler{Start: start, Before: st.AckedTotal + int64(start.Since(st.Acked))}
+	return true
 }
 
-// watermark tells the core how many of the claim's outbound bytes TCP has sent, and whether that is all.
-func (s *sender) mark(st clamp.State, final bool) {
-	cl := s.claim
-	if !cl.mayCount() {
+// endSpan reports whether it has ended a closed claim's span. A connection that is being reset stays the claim's until it is gone.
+func (cl *claim) endSpan() bool {
+	c := cl.conn
+	ends := cl.Span != nil && cl.closed && !cl.Span.Ended && (!c.mustReset || cl.Released || c.State().Has(clamp.Gone))
+	if ends {
+		cl.Span.End(c.Standing())
+	}
+	return ends
+}
+
+// checkSpan keeps a silent server's host from stopping the count of a claim whose program has had its answer.
+func (cl *claim) checkSpan(now coflow.Time) {
+	if cl.isAnswered() && now >= cl.beganAt+proposalPatience {
+		cl.settleSpan(proposal{})
+	}
+}
+
+func (c *connection) hasSpans() bool { return c.cursor != nil && c.cursor.HasSpans() }
+
+// isCounted reports whether the cursor has given the claim all its bytes.
+func (cl *claim) isCounted() bool { return cl.Span == nil || cl.conn.cursor.HasPassed(cl.Span) }
+
+// count moves the connection's cursor over all that has passed.
+func (c *connection) count() {
+	isOnBill := c.State().Has(clamp.Intercepted)
+	if !isOnBill && !c.hasSpans() {
 		return
 	}
-	cl.count(coflow.Egress, cl.Mark, s.sent(st), final && !(cl.part.isAborted && cl.isOnBill())) // The judge may count more: see parts.go.
-}
-
-// count raises one of the claim's watermarks, if it has that.
-func (cl *claim) count(side coflow.Side, number coflow.FlowID, bytes coflow.Bytes, final bool) {
-	if m := &cl.told[side]; bytes > m.Bytes || final {
-		*m = toldMark{number, cl.Peer, max(m.Bytes, bytes), final}
-		if side == coflow.Ingress {
-			m.To = cl.conn.service.node.Self.Number
+	for _, cl := range c.claims {
+		if cl.endSpan() {
+			_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 		}
-		cl.conn.service.tell(cl.ticket, *m)
 	}
-}
-
-// nameOwner has the kernel say in its signals whose bytes it sends.
-func (c *connection) nameOwner() {
-	switch t := c.tenures[coflow.Egress]; {
-	case t == nil || t.claim.Mark == 0:
-		c.SetOwner(0)
-	case t.claim.sender.stage == open:
-		c.SetOwner(clamp.OwnerOf(t.claim.Serial))
-	default:
-		c.SetOwnerUntil(clamp.OwnerOf(t.claim.Serial), t.claim.Outbound.Start+clamp.Seq(t.claim.Size))
-	}
-}
-
-// watermark tells the core how many bytes have arrived, as far as they are known to be this claim's.
-func (r *receiver) mark(st clamp.State) {
-	own := r.from + r.in.Foretold()
-	if end, known := r.claim.conn.OwnedUpTo(clamp.OwnerOf(r.claim.Serial)); known {
-		own = max(own, r.ruler.offset(end, st.ReceivedTotal))
-	}
-	if r.claim.Ours && !r.claim.closed { // Only this host can release the claim, so it needs no word from a sender that may have died.
-		own = max(own, r.ruler.offset(st.Read, st.ReceivedTotal))
-	}
-	arrived := min(r.ruler.offset(st.Received, st.ReceivedTotal), own)
-	if cl := r.claim; cl.isJudged() && arrived > cl.arrived && (cl.Promised || cl.mayCount()) {
-		s := cl.conn.service
-		s.locked.Core().Counts.ArrivedInPlace(s.locked.Now(), r.in, r.markNumber, arrived, max(arrived-max(cl.arrived, cl.countedFrom), 0))
-		cl.arrived = arrived
-		if m := &cl.told[coflow.Ingress]; arrived > m.Bytes {
-			*m = toldMark{Number: r.markNumber, To: s.node.Self.Number, Bytes: arrived}
+	var own coflow.Bytes
+	passed, isOver := c.Passed()
+	c.openCursor(passed).Advance(passed, isOver || c.isHalfOpen || c.AwaitsPeer(), func(owner *cursor.Span, side coflow.Side, n coflow.Bytes) {
+		isStanding := owner != nil && !c.claimWith(owner).isJudged()
+		if owner == nil {
+			own += n
+		} else if isStanding {
+			c.claimWith(owner).billStanding(side, n)
 		}
+		if isOnBill || isStanding { // A watermark may be told again, but a bill must not be.
+			c.KeepCursor(c.cursor.At())
+		}
+	})
+	if isOnBill {
+		c.billOwn(own)
+	}
+	for _, cl := range c.claims {
+		cl.tellTotals(false)
+	}
+	c.countAt = c.service.locked.Now() + countPeriod
+}
+
+func (c *connection) claimWith(span *cursor.Span) *claim {
+	return c.claims[slices.IndexFunc(c.claims, func(cl *claim) bool { return cl.Span == span })]
+}
+
+// tellTotals raises the claim's watermarks.
+func (cl *claim) tellTotals(final bool) {
+	if cl.Span == nil || !cl.isJudged() {
+		return
+	}
+	locked := cl.conn.service.locked
+	for side := range coflow.Side(len(cl.told)) {
+		m := host.InPlaceMark{Number: cl.Marks[side], Side: side, Peer: cl.Peer, Bytes: cl.conn.cursor.Total(cl.Span, side), Final: final}
+		news := m.Bytes - cl.told[side].Bytes
+		if news == 0 && !final {
+			continue
+		}
+		if cl.countsAgain {
+			news = 0
+		}
+		cl.told[side] = m
+		locked.Core().Counts.MovedInPlace(locked.Now(), cl.ticket, m, news)
+	}
+	cl.countsAgain = false
+}
+
+// dropSpan must come before the claim's note goes. The next agent could not tell whose the span's bytes were without that.
+func (cl *claim) dropSpan() {
+	if c := cl.conn; cl.Span != nil {
+		cl.tellTotals(true)
+		c.cursor.Remove(cl.Span)
+		cl.Span = nil
+		c.commitCursor()
 	}
 }
 
 // UpdateCounts implements agent.InPlace. See journal/bugs/counts/two-reboots-lost-the-last-bytes-in-place.md.
 func (s *Service) UpdateCounts() {
 	for _, c := range s.byNumber {
-		c.bill()
-		for _, cl := range c.claims {
-			cl.updateCounts()
-		}
+		c.count()
 	}
 	if s.billing.isOpen {
 		s.commitBills()
-	}
-}
-
-func (cl *claim) updateCounts() {
-	st := cl.conn.State()
-	if cl.sender != nil {
-		cl.sender.mark(st, false)
-	}
-	if cl.receiver != nil {
-		cl.receiver.mark(st)
 	}
 }

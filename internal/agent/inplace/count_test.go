@@ -53,20 +53,20 @@ func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	}
 }
 
-// The sender's agent is gone for good, as after a reboot, before it has said that the last bytes were sent.
+// The server's agent is gone for good, as after a reboot, before it has said that the last bytes were sent.
 func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
 	movesLittle(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
-	b.check(p.server.SetReadBuffer(64 << 10))
-	b.check(p.client.SetWriteBuffer(200 << 10))
-	p.client.SetWriteDeadline(time.Now().Add(time.Second))
-	written, _ := p.client.Write(make([]byte, 10*coflow.MB))
-	first := must(io.ReadFull(p.server, make([]byte, written/4)))
+	b.check(p.client.SetReadBuffer(64 << 10))
+	b.check(p.server.SetWriteBuffer(200 << 10))
+	p.server.SetWriteDeadline(time.Now().Add(time.Second))
+	written, _ := p.server.Write(make([]byte, 10*coflow.MB))
+	first := must(io.ReadFull(p.client, make([]byte, written/4)))
 	time.Sleep(time.Second) // No event shows that the receiver has heard of those.
-	b.inject(fault.KillAgent, 0)
-	must(io.ReadFull(p.server, make([]byte, written-first)))
+	b.inject(fault.KillAgent, 1)
+	must(io.ReadFull(p.client, make([]byte, written-first)))
 	counted := int64(0)
 	for until := time.Now().Add(20 * time.Second); counted < int64(written) && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
 		counted = must(b.job.Get(b.ctx, cf.ID)).Service
@@ -76,17 +76,17 @@ func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
 	}
 }
 
-// The sender's agent has said nothing of these bytes. The last few pass by a standing grant, and need no ask.
+// The server's agent has said nothing of these bytes. The last few pass by a standing grant, and need no ask.
 func TestAReceiverCountsWhatIsWrittenAfterItsSendersLastMessage(t *testing.T) {
 	movesLittle(t)
 	const bulk, last = 200 * coflow.KB, 100
 	b := newTestbed(t, cluster.Options{Hosts: 2})
 	cf := b.register()
 	p := b.claim(b.connect(0, 1), cf)
-	b.transfer(p.client, p.server, bulk)
-	b.inject(fault.KillAgent, 0)
-	b.transfer(p.client, p.server, bulk)
-	b.transfer(p.client, p.server, last)
+	b.transfer(p.server, p.client, bulk)
+	b.inject(fault.KillAgent, 1)
+	b.transfer(p.server, p.client, bulk)
+	b.transfer(p.server, p.client, last)
 	b.eventually("the coflow counts just those bytes", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(2*bulk+last) })
 }
 

@@ -195,13 +195,17 @@ func TestUsageHasTheBytesOfASettledCoflowOrSaysSo(t *testing.T) {
 		}
 		b.expectExactUsage(cf, 4*size)
 	})
-	t.Run("the receiver's is", func(t *testing.T) {
+	t.Run("the judge is", func(t *testing.T) {
 		b := newTestbed(t, cluster.Options{Hosts: 2})
 		p := b.connect(0, 1)
 		b.claimSettled(p)
 		b.transfer(p.client, p.server, size)
 		b.expectUsage(size, time.Minute)
 		restart := b.inject(fault.KillAgent, 1)
+		b.transfer(p.client, p.server, size)
+		b.expectUsage(2*size, time.Minute)
+		restart()
+		restart = b.inject(fault.KillAgent, 0)
 		b.transfer(p.client, p.server, size)
 		restart()
 		b.transfer(p.client, p.server, size)

@@ -22,6 +22,8 @@ type headerText struct {
 	membership
 	ending
 	Asks bool `json:",omitempty"` // The flow is only a question. See cutshort.go.
+
+	FormerMark coflow.FlowID `json:",omitempty"` // See formerCounts.
 }
 
 // An ending is what a receiver must know before it confirms a flow. A sender that has news of it opens another flow.
@@ -41,14 +43,15 @@ type fixedHeader struct {
 	Awaits bool // The sending host expects a flow in return.
 	// Established says that the receiving host has taken the claim up before.
 	Established bool
-	Promised    bool          // See early.go.
-	Brief       bool          // The flow is a brief lane of the cores.
-	Crowded     bool          // The sending host would have refused the claim if it had not been promised.
-	Label       clamp.Label   // This is the claim's if it is the sending host's, and else that host's last.
-	Ruler       ruler         // This measures the bytes that the sending host sends.
-	Mark        coflow.FlowID // This is the number of their mark.
-	From        coflow.Bytes  // The flow begins at this offset in them.
-	Key         uint32        // The receiving host must put this into its signals.
+	Promised    bool         // See early.go.
+	Brief       bool         // The flow is a brief lane of the cores.
+	Crowded     bool         // The sending host would have refused the claim if it had not been promised.
+	Label       clamp.Label  // This is the claim's if it is the sending host's, and else that host's last.
+	Ruler       ruler        // This measures the bytes that the sending host sends.
+	From        coflow.Bytes // The flow begins at this offset in them.
+	Proposal    proposal     // Only a server's host has one,
+	Upload      upload       // and only a judge this.
+	Key         uint32       // The receiving host must put this into its signals.
 }
 
 // An endpoint has an IPv4 address in its mapped form.

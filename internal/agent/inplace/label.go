@@ -8,7 +8,7 @@ import (
 )
 
 // A claim that was answered early (early.go) can reach the other host's kernel before its agent, and so can the request that
-// its program writes next. The server's answer must still be held, and counted as that claim's.
+// its program writes next. The server's answer must still be held, and belong to that claim.
 //
 // So the signals carry a label, which rises with each such claim. None of the claim's bytes gets credit before a signal with
 // its label has arrived. The kernel then notes how far the server had written, and holds what follows. Earlier claims end there,

@@ -213,6 +213,9 @@ func (c *connection) noticeChange() {
 	if c.schedule.dozes || c.IsHeld() || c.OwesAck() {
 		c.stir()
 	}
+	if c.hasSpans() && c.service.locked.Now() >= c.countAt {
+		c.count()
+	}
 	c.noteSending(st)
 	c.lookAtLanes(st)
 }

@@ -6,10 +6,11 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // While a claim has its note, the next agent can count its bytes again. A short claim is over long before its watermarks are saved
-// or reported, and the other host may not have counted them, or may die too. So its note stays, with only those in it, until
+// or reported. So its note stays, with only those in it, until
 // they are saved and a leader has answered for them.
 //
 // The agent's lock guards all of this. See journal/bugs/counts/a-kill-took-a-finished-claims-count.md.
@@ -17,8 +18,8 @@ import (
 // mostCountNotes bounds those that pile up with no leader, or a disk that hangs. The oldest then go.
 const mostCountNotes = 4096
 
-// A toldMark is a watermark as the core was last told it.
-type toldMark struct {
+// A lastCount is a watermark as the core was last told it.
+type lastCount struct {
 	Number coflow.FlowID // It is 0 if the bytes are not counted.
 	To     coflow.Host
 	Bytes  coflow.Bytes
@@ -31,24 +32,21 @@ type countNote struct {
 	at  coflow.Time
 }
 
-func (s *Service) tell(t coflow.Ticket, m toldMark) {
-	if m.Number != 0 {
-		s.locked.Core().Counts.SentInPlace(s.locked.Now(), t, m.Number, m.To, m.Bytes, m.Final)
-	}
-}
-
 // leaveLastCounts reports whether it has replaced the claim's note.
 func (cl *claim) leaveLastCounts() bool {
 	const noSlot = math.MaxUint32 // An earlier release deletes such a note.
-	s := cl.conn.service
-	if !cl.isJudged() || cl.told[coflow.Egress].Bytes+cl.told[coflow.Ingress].Bytes == 0 {
+	s, out, in := cl.conn.service, cl.told[coflow.Egress], cl.told[coflow.Ingress]
+	if out.Bytes+in.Bytes == 0 {
 		return false
 	}
 	text, _ := json.Marshal(struct { // This is the part of a savedClaim that it needs. Strings and numbers cannot fail.
 		Ticket     string
 		Slot       uint32
-		LastCounts [2]toldMark
-	}{cl.Ticket, noSlot, cl.told})
+		LastCounts [2]lastCount
+	}{cl.Ticket, noSlot, [2]lastCount{
+		coflow.Egress:  {out.Number, cl.Peer, out.Bytes, out.Final},
+		coflow.Ingress: {in.Number, s.node.Self.Number, in.Bytes, in.Final},
+	}})
 	if s.kernel.SetNote(cl.noteKey, text) != nil {
 		return false
 	}
@@ -59,8 +57,9 @@ func (cl *claim) leaveLastCounts() bool {
 func (s *Service) restoreLastCounts(key uint32, saved savedClaim) {
 	if ticket, err := saved.read(trust.ReadTicket); err == nil {
 		s.locked.Core().Counts.MayBeUnnamed(s.locked.Now(), ticket)
-		for _, m := range saved.LastCounts {
-			s.tell(ticket, m)
+		for side, m := range saved.LastCounts {
+			mark := host.InPlaceMark{Number: m.Number, Side: coflow.Side(side), Peer: m.To, Bytes: m.Bytes, Final: m.Final}
+			s.locked.Core().Counts.MovedInPlace(s.locked.Now(), ticket, mark, 0)
 		}
 	}
 	s.countNotes = append(s.countNotes, countNote{key, s.locked.Now()})

@@ -514,7 +514,7 @@ func TestAnAnswerThatNeverLeavesAPodFailsItsCoflow(t *testing.T) {
 			})
 			p.client.SetLinger(0)
 			p.client.Close()
-			b.expectFailure(cf, "6 bytes unsent")
+			b.expectFailure(cf, "6 bytes unread")
 		})
 	}
 }

@@ -19,18 +19,17 @@ const stragglerPatience = 2 * time.Second
 // last byte from its socket, since a TCP ACK says only that the kernel has it.
 type receiver struct {
 	tenure
-	in         *host.Inbound
-	ruler      ruler
-	markNumber coflow.FlowID
-	from       coflow.Bytes // The flow begins at this offset in the claim.
-	announced  coflow.Bytes // So many have been counted as the coflow's service.
-	released   bool         // The sender has said where the flow will end.
-	finished   bool         // The sender has announced its last byte.
-	taken      bool         // The program has read that byte.
-	gone       bool         // See header.
-	ending     ending
-	read       clamp.Seq   // The program had read up to here at the last look.
-	overdueAt  coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
+	in        *host.Inbound
+	ruler     ruler
+	from      coflow.Bytes // The flow begins at this offset in the claim.
+	announced coflow.Bytes // So many have been counted as the coflow's service.
+	released  bool         // The sender has said where the flow will end.
+	finished  bool         // The sender has announced its last byte.
+	taken     bool         // The program has read that byte.
+	gone      bool         // See header.
+	ending    ending
+	read      clamp.Seq   // The program had read up to here at the last look.
+	overdueAt coflow.Time // All bytes must have reached the socket by then. It is 0 before the end, and after that check.
 
 	came   clamp.Seq // The bytes up to here had arrived by cameAt.
 	cameAt coflow.Time
@@ -41,13 +40,20 @@ type receiver struct {
 	askedAt    coflow.Time
 }
 
-// end is the offset in the claim at which a flow ends that is released or finished.
-func (r *receiver) end() coflow.Bytes { return r.from + r.in.Foretold() }
+// end is the offset in the claim at which a flow ends that is released or finished. The server's host may have heard of a release
+// late, and have put later bytes into the flow. Their fate is nothing to the claim.
+func (r *receiver) end() coflow.Bytes {
+	end := r.from + r.in.Foretold()
+	if cl := r.claim; cl.Released && cl.Span != nil && cl.conn.cursor.HasFixedEnd(cl.Span) {
+		end = min(end, cl.Span.To[coflow.Ingress].Since(r.ruler.origin()))
+	}
+	return end
+}
 
 // receive replaces the claim's inbound flow, which its sender must have given up.
 func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	s := cl.conn.service
-	r := &receiver{ruler: h.Ruler, markNumber: h.Mark, from: h.From, gone: h.Gone, ending: h.ending}
+	r := &receiver{ruler: h.Ruler, from: h.From, gone: h.Gone, ending: h.ending}
 	r.tenure = tenure{claim: cl, side: coflow.Ingress, notify: func(now coflow.Time) { s.locked.Core().Receiver.LookIn(now, r.in) }}
 	limit := lane.Unlimited // The reader's own window tells the sender how much room it has.
 	if !cl.Ours && cl.conn.Local.Port() == s.node.InPlace.Probe() {
@@ -56,9 +62,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 	if h.Brief {
 		s.locked.Core().Receiver.ExpectBrief(key)
 	}
-	if err = cl.checkOrigin(h); err == nil {
-		r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
-	}
+	r.in, err = s.locked.Accept(cl.ticket, key, limit, r)
 	if err != nil {
 		cl.abort(err)
 		return err
@@ -67,11 +71,6 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.locked.Core().Receiver.Abort(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
-	if cl.arrived == 0 && r.from > 0 {
-		cl.countedFrom = r.from
-		r.in.BeganElsewhere()
-		s.locked.Core().Counts.MayBeUnnamed(s.locked.Now(), cl.ticket)
-	}
 	r.Announced()
 	if h.Crowded {
 		s.welcomes.refusedAt[cl.Peer] = s.locked.Now()
@@ -80,8 +79,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		cl.conn.takeLabel(h.Label)                        // The other host has a new slot, or this one has.
 		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
 	}
-	mustSave := cl.refusal == nil && cl.noteOrigin(h)
-	cl.conn.noteEndsOfParts()
+	mustSave := false
 	if !cl.Established && cl.refusal == nil {
 		cl.Established = true
 		if cl.request != nil { // Until now a reboot could lose nothing of the claim's.
@@ -90,7 +88,8 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		}
 		mustSave = cl.isJudged()
 	}
-	if mustSave {
+	cl.learnFormerOrigin(h)
+	if !cl.settleSpan(h.Proposal) && mustSave {
 		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 	}
 	cl.conn.Admit()
@@ -113,7 +112,6 @@ func (r *receiver) Announced() {
 	if n := r.in.Announced() - r.announced; n > 0 {
 		r.announced += n
 		r.claim.conn.service.locked.Core().Counts.AddReceived(r.in, n)
-		r.mark(r.claim.conn.State())
 	}
 	if cl := r.claim; r.in.Released() && !r.released && !r.finished && !cl.Ours {
 		r.released = true
@@ -151,7 +149,6 @@ func (r *receiver) Finished() {
 	}
 	r.finished = true
 	r.Announced() // The end may have come with an Open on a new link, of which the receiver hears nothing.
-	cl.conn.bill()
 	r.overdueAt = cl.conn.service.locked.Now() + stragglerPatience
 	cl.conn.Refresh()
 	if !cl.conn.State().Has(clamp.FinSeen) && !r.gone && !(cl.Ours && cl.isJudged()) {
@@ -163,7 +160,6 @@ func (r *receiver) Finished() {
 // confirm ends the flow once the program has read its last byte, and loses the claim once it never can.
 func (r *receiver) confirm(st clamp.State) {
 	cl := r.claim
-	r.mark(st)
 	locked := cl.conn.service.locked
 	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {
@@ -184,13 +180,10 @@ func (r *receiver) confirm(st clamp.State) {
 	case !r.taken && (st.Has(clamp.Abandoned) || st.Has(clamp.Gone) && missing > 0):
 		cl.lose(unread, ErrUnread)
 	case !r.taken:
-	case cl.isJudged() && cl.Ours && (!cl.closed || cl.sender != nil):
+	case cl.isJudged() && cl.Ours && (!cl.closed || cl.sender != nil || !cl.isCounted()):
 	default:
 		cl.awaitsInbound = false
 		cl.receiver = nil
-		if cl.arrived < r.end() {
-			locked.Core().Counts.MayBeUnnamed(locked.Now(), cl.ticket)
-		}
 		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
 			cl.unsave()
 		}
@@ -243,7 +236,7 @@ func (r *receiver) checkArrival(now coflow.Time) {
 func (r *receiver) checkSocket() {
 	cl, st := r.claim, r.claim.conn.State()
 	end, known := cl.conn.OwnedUpTo(clamp.OwnerOf(cl.Serial))
-	if unread := end.Since(st.Received); known && unread > 0 && st.Has(clamp.Gone) && !r.finished {
+	if unread := end.Since(st.Received); known && unread > 0 && st.Has(clamp.Gone) && !r.finished && !cl.Released {
 		cl.lose(coflow.Bytes(unread), ErrUnread)
 	}
 }
@@ -262,7 +255,6 @@ func (r *receiver) Ended(err error) {
 	cl.receiver = nil
 	if errors.Is(err, host.ErrCoflowEnded) {
 		cl.endedThere = true
-		r.mark(cl.conn.State()) // Its sender's agent may not live to count the last bytes.
 	}
 	if refused := refusalIn(err); refused != nil {
 		cl.abort(refused)

@@ -22,16 +22,18 @@ type savedClaim struct {
 	Closed bool   `json:",omitempty"`
 	Loss   string `json:",omitempty"` // A note with a loss has outlived its claim, and stands for the claim's coflow.
 
-	LastCounts []toldMark `json:",omitempty"` // So has one with these. See lastcounts.go.
+	LastCounts []lastCount `json:",omitempty"` // So has one with these. See lastcounts.go.
 }
 
 // save writes or rewrites the claim's note.
-func (cl *claim) save() error {
+func (cl *claim) save() error { return cl.saveAs(cl.closed) }
+
+func (cl *claim) saveAs(closed bool) error {
 	s := cl.conn.service
 	if cl.noteKey == 0 {
 		cl.noteKey = s.newNoteKey()
 	}
-	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, claimProgress: cl.claimProgress, Slot: cl.conn.Number, Closed: cl.closed}) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(savedClaim{claimTerms: cl.claimTerms, claimProgress: cl.claimProgress, Slot: cl.conn.Number, Closed: closed}) // Strings and numbers cannot fail.
 	return s.kernel.SetNote(cl.noteKey, text)
 }
 
@@ -72,7 +74,7 @@ func (s *Service) unsaveLoss(id coflow.ID) {
 }
 
 func (cl *claim) unsave() {
-	cl.billBeforeUnsaving()
+	cl.dropSpan()
 	if cl.noteKey != 0 && !cl.leaveLastCounts() {
 		cl.conn.service.kernel.DeleteNote(cl.noteKey)
 	}
@@ -116,8 +118,7 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		return
 	}
 	if err != nil {
-		c.doubtBill()
-		c.service.commitBills()
+		c.service.locked.Core().Book().NoteLoss()
 		c.service.kernel.DeleteNote(key)
 		c.reportEscape(err)
 		return
@@ -127,10 +128,13 @@ func (c *connection) restore(key uint32, saved savedClaim) {
 		c.service.locked.Core().Connections.Begin(c.service.locked.Now(), cl.counted)
 	}
 	cl.noteKey = key
-	cl.part.isSettled = c.Bill().LastClaim == cl.Serial && c.State().Has(clamp.Intercepted)
-	c.service.locked.Core().Counts.MayBeUnnamed(c.service.locked.Now(), ticket)
 	cl.claimProgress = saved.claimProgress
-	c.noteEndsOfParts()
+	cl.convertFormerCounts(saved.Closed)
+	if cl.Span != nil {
+		c.openCursor(cl.Span.From).Restore(cl.Span)
+		c.service.locked.Core().Counts.MayBeUnnamed(c.service.locked.Now(), ticket)
+		cl.countsAgain = true
+	}
 	cl.answer(nil)
 	if c.State().Has(clamp.Gone) && c.IsCutOff() {
 		c.service.cutOff[cl.name()] = errSocketLost

@@ -72,8 +72,7 @@ func (s *sender) follow(st clamp.State) {
 	if st.Has(clamp.FinSent) {
 		s.drain()
 	}
-	s.mark(st, false)
-	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() {
+	if s.stage == draining && st.Has(clamp.Gone) && cl.isJudged() && cl.decidesReset() { // Otherwise the judge knows whether they were the claim's.
 		if unsent := cl.Size - cl.sentOffset(st.Sent, st); unsent > 0 {
 			cl.lose(unsent, errUnsent)
 			return
@@ -176,19 +175,19 @@ func (s *sender) open(st clamp.State) {
 	s.reopenAt = locked.Now() + reopenPeriod
 	h := header{Tuple: cl.name().tuple, fixedHeader: fixedHeader{
 		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
-		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound, Mark: cl.Mark,
+		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
-		Promised: cl.Promised, Brief: cl.Promised && s.isNew, Label: cl.conn.Label(), Crowded: cl.isCrowded,
+		Promised: cl.Promised, Brief: cl.Promised && s.isNew, Label: cl.conn.Label(), Crowded: cl.isCrowded, Proposal: cl.Proposal, Upload: cl.describeUpload(),
 	}}
 	if cl.Ours {
 		h.Label = cl.Label
 	} else if h.Brief { // The judge's flow may have ended already, and would be opened again in vain.
-		h.Awaits, h.Brief = false, !cl.isOnBill() // See parts.go.
+		h.Awaits = false
 	}
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
 	}
-	h.ending = s.ending(st)
+	h.ending, h.FormerMark = s.ending(st), cl.Mark
 	if !s.isNew {
 		h.From = s.sent(st)
 	}
@@ -233,7 +232,6 @@ func (f *outflow) SendEnded(err error) {
 	if s.flow != f {
 		return
 	}
-	s.claim.noteJudgesWord(err == nil, nil)
 	s.flow = nil
 	switch cl := s.claim; {
 	case err != nil:
@@ -311,7 +309,4 @@ func (s *sender) dropFlow(reason string) {
 	}
 }
 
-func (s *sender) leave() {
-	s.mark(s.claim.conn.State(), true)
-	s.claim.sender = nil
-}
+func (s *sender) leave() { s.claim.sender = nil }

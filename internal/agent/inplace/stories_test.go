@@ -7,7 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,35 +16,53 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
-// A story is forty random steps of claims, releases, endings and faults, on connections to a listed port. Afterwards the ledger
-// must have no more bytes than were written, and all that were read unless it says that it is a lower bound.
+// A story is forty random steps of claims, releases, endings and faults, by three tenants, on hosts that may differ in whether
+// they list the port. Afterwards each coflow's count and each tenant's bill must have just their own bytes (storyowners_test.go),
+// and no connection may have been reset unless the coflow that claimed it was cancelled.
 //
-// A number gives the same steps but not the same races, so stories run only on request. Run some hundreds after a change to
-// bills or counts. See journal/measurements/the-last-reading-before-0.4.0.md.
+// A number gives the same steps but not the same races. CI tells the first few. Tell some hundreds after a change to bills or
+// counts. See journal/decisions/one-cursor.md.
 
 var (
-	stories          = flag.Int("stories", 0, "how many random stories of claims to tell")
+	stories          = flag.Int("stories", 6, "how many random stories of claims to tell")
 	firstStory       = flag.Int("stories.from", 0, "the number of the first")
 	longStories      = flag.Bool("stories.long", false, "add cuts between the agents, and waits that outlast their patience")
 	storyConnections = flag.Int("stories.connections", 1, "how many connections go through each step together")
 )
 
+// These tenants make claims. The evader opens the connections.
+var claimants = []string{cluster.DefaultTenant, "ads"}
+
 func TestUsageIsTrueInRandomStoriesOfClaims(t *testing.T) {
-	if *stories == 0 {
-		t.Skip("give -stories a number")
-	}
+	testenv.Long(t)
+	t.Parallel()
 	waitsAMinute(t)
 	runAtOnce(t, 12)
 	for number := *firstStory; number < *firstStory+*stories; number++ {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
-			s := &story{lossySwitch: newLossySwitch(t, intercepting(2)), dice: rand.New(rand.NewPCG(uint64(number), 7)), losesKernels: number%3 == 0}
-			for range 10 {
-				s.coflows = append(s.coflows, s.register())
+			options := intercepting(2)
+			options.Tenants = append(options.Tenants, config.Tenant{Name: claimants[1], Weight: 1})
+			s := &story{lossySwitch: newLossySwitch(t, options), dice: rand.New(rand.NewPCG(uint64(number), 7)), losesKernels: number%3 == 0}
+			s.own = owner{tenant: evader}
+			for _, host := range [][]int{nil, {0}, nil, {1}, {0, 1}}[number%5] {
+				s.Log("host", host, "lists no port")
+				s.unlistPorts(host)
+				if host == 0 {
+					s.own = owner{}
+				}
 			}
-			s.standing.Ticket = must(s.job.StandingTicket(s.ctx))
+			s.check(s.AwaitLeases(s.ctx))
+			s.jobs = map[string]*client.Client{claimants[0]: s.job, claimants[1]: s.Client(claimants[1], 0)}
+			for i := range 12 {
+				tenant := claimants[i%2]
+				cf := must(s.jobs[tenant].Register(s.ctx, client.Registration{Entrances: []string{"h0"}}))
+				s.coflows = append(s.coflows, owner{tenant, cf.ID, cf.Ticket})
+			}
+			s.standing = owner{tenant: claimants[1], ticket: must(s.jobs[claimants[1]].StandingTicket(s.ctx))}
 			s.reconnect()
 			for range 40 {
 				s.step()
@@ -61,16 +79,19 @@ type story struct {
 	dice         *rand.Rand
 	losesKernels bool
 
-	coflows  []client.Coflow
-	standing client.Coflow
-	claimed  int // so many of the coflows
-	isHeld   bool
-	mends    [3]func() // of each host's agent and of the leader, while those are down
-	waited   time.Duration
+	jobs          map[string]*client.Client
+	own, standing owner // The first has the bytes that no claim has.
+	coflows       []owner
+	claimed       int       // so many of the coflows
+	mends         [3]func() // of each host's agent and of the leader, while those are down
+	waited        time.Duration
 
-	pairs         []pair
-	ways          []*oneWay // Each pair has two, and the upload is first.
-	read, written int64     // on connections that are closed
+	open, all []*storyConnection
+
+	// These are the only causes for which bytes may be in no bill, and then the ledger must say so.
+	judgeLostKernel, judgeLostDisk, leaderDied bool
+	// The judge has started with no leader. If it had yet to save the tenants, it bills unclaimed bytes to none.
+	judgeStartedAlone bool
 }
 
 func (s *story) step() {
@@ -79,17 +100,17 @@ func (s *story) step() {
 	switch n := s.dice.IntN(100); {
 	case n >= 6 && s.dice.IntN(7) == 0:
 		s.rareStep(ctx)
-	case n < 22:
+	case n < 16:
 		s.write()
+	case n < 28:
+		s.fetch()
 	case n < 32:
 		s.Log("all is read:", s.readAll(3*time.Second))
 	case n < 48 && s.mends[0] == nil && s.claimed < len(s.coflows):
-		s.claimNext(ctx)
-	case n < 58 && s.mends[0] == nil && s.isHeld:
-		for _, p := range s.pairs {
-			s.Log("release:", s.caller(0).Release(ctx, p.claimFor(s.coflows[s.claimed-1])))
-		}
-		s.isHeld = false
+		s.claimed++
+		s.claimFor(ctx, s.coflows[s.claimed-1])
+	case n < 60 && s.mends[0] == nil:
+		s.release(ctx)
 	case n < 70 && s.mends[storysLeader] == nil && s.claimed > 0:
 		s.endCoflow(ctx)
 	case n < 90:
@@ -107,53 +128,95 @@ func (s *story) rareStep(ctx context.Context) {
 		s.reconnect()
 		s.Log("new connections")
 	case what == 4 && s.mends[0] == nil:
-		for _, p := range s.pairs {
-			s.Log("standing claim:", s.caller(0).Claim(ctx, p.claimFor(s.standing)))
-		}
+		s.claimFor(ctx, s.standing)
 	case what > 4 && what < 7 && s.mends[host] == nil && s.mends[storysLeader] == nil:
 		s.inject(fault.WipeAgent, host)()
+		s.judgeLostDisk = s.judgeLostDisk || host == 0
 		s.Log("wiped the disk of host", host)
 	case what == 7 && s.mends[host] == nil && s.losesKernels:
 		restart := s.inject(fault.KillAgent, host)
 		s.forgetKernel(host)
 		restart()
+		s.judgeLostKernel = s.judgeLostKernel || host == 0
+		s.judgeStartedAlone = s.judgeStartedAlone || host == 0 && s.mends[storysLeader] != nil
+		s.doubtClaims()
 		s.Log("lost the kernel of host", host)
 	}
 }
 
 func (s *story) write() {
-	side, size := s.dice.IntN(3), []int{100, 4000, 100_000, 300_000}[s.dice.IntN(4)]/len(s.pairs)
-	for i, w := range s.ways {
-		if side == 2 || i%2 == side {
-			w.toWrite.Add(int64(size + 1))
+	side := s.dice.IntN(3)
+	s.writeOn(side != down, side != up)
+	time.Sleep(time.Duration(s.dice.IntN(30)) * time.Millisecond)
+}
+
+func (s *story) writeOn(isUp, isDown bool) {
+	size := int64(1 + []int{100, 4000, 100_000, 300_000}[s.dice.IntN(4)]/len(s.open))
+	for _, c := range s.open {
+		for way, writes := range []bool{up: isUp, down: isDown} {
+			if writes {
+				c.ways[way].toWrite.Add(size)
+			}
 		}
 	}
-	time.Sleep(time.Duration(s.dice.IntN(30)) * time.Millisecond)
-	s.Log("write", size+1, []string{"up", "down", "both ways"}[side])
+	s.Log("write", size, "up:", isUp, "down:", isDown)
 }
 
-func (s *story) claimNext(ctx context.Context) {
-	cf := s.coflows[s.claimed]
-	s.claimed, s.isHeld = s.claimed+1, true
-	claim := func(p pair) any { return s.caller(0).Claim(ctx, p.claimFor(cf)) }
-	if s.dice.IntN(2) == 1 { // A pool's claim may be promised.
+// fetch is a request and its answer, whose owner is in no doubt.
+func (s *story) fetch() {
+	s.writeOn(true, false)
+	s.readAll(3 * time.Second)
+	s.writeOn(false, true)
+	s.Log("all is read:", s.readAll(3*time.Second))
+}
+
+func (s *story) claimFor(ctx context.Context, o owner) {
+	cf := client.Coflow{Ticket: o.ticket}
+	claim, isPooled := func(p pair) error { return s.caller(0).Claim(ctx, p.claimFor(cf)) }, s.dice.IntN(2) == 1
+	if isPooled { // A pool's claim may be promised.
 		pool := s.openPool()
-		claim = func(p pair) any { return pool.give(tunnel.OpClaim, p, cf) }
+		claim = func(p pair) error {
+			if answer := pool.give(tunnel.OpClaim, p, cf); answer.Kind == tunnel.Broken {
+				return &answer.Error
+			}
+			return nil
+		}
 	}
-	for _, p := range s.pairs {
-		s.Log("claim for", cf.ID, claim(p))
+	for _, c := range s.open {
+		err := c.handOver(o, s.own, func() error { return claim(c.pair) })
+		c.tenure().awaitsRequest = isPooled
+		s.Log("claim for", o.id, "in a pool:", isPooled, err)
+	}
+	if *longStories {
+		s.doubtClaims()
 	}
 }
 
-// endCoflow cancels none that has the connections, since their resets would leave the bytes that moved in doubt.
+func (s *story) release(ctx context.Context) {
+	for _, c := range s.open {
+		s.Log("release:", c.handOver(s.own, s.own, func() error { return s.caller(0).Release(ctx, c.claimFor(client.Coflow{})) }))
+	}
+}
+
+// doubtClaims follows a fault after which a claim may lapse, and its connection go on without it.
+func (s *story) doubtClaims() {
+	for _, c := range s.open {
+		c.tenure().owners = append(c.tenure().owners, s.own)
+	}
+}
+
 func (s *story) endCoflow(ctx context.Context) {
-	i := max(s.claimed-1-s.dice.IntN(2), 0)
-	if id := s.coflows[i].ID; s.dice.IntN(3) == 0 {
-		_, err := s.job.Seal(ctx, id, client.Seal{Tunnels: true, Received: true, AcceptBroken: true})
-		s.Log("seal", id, err)
-	} else if !s.isHeld || i != s.claimed-1 {
-		_, err := s.job.Cancel(ctx, id, "the story wants it")
-		s.Log("cancel", id, err)
+	cf := s.coflows[max(s.claimed-1-s.dice.IntN(2), 0)]
+	isHeld := slices.ContainsFunc(s.open, func(c *storyConnection) bool { return slices.Contains(c.tenure().owners, cf) })
+	if fate := s.dice.IntN(6); fate < 2 {
+		_, err := s.jobs[cf.tenant].Seal(ctx, cf.id, client.Seal{Tunnels: true, Received: true, AcceptBroken: true})
+		s.Log("seal", cf.id, err)
+	} else if !isHeld || fate == 2 {
+		for _, c := range s.open {
+			c.mayBeReset = c.mayBeReset || slices.Contains(c.tenure().owners, cf)
+		}
+		_, err := s.jobs[cf.tenant].Cancel(ctx, cf.id, "the story wants it")
+		s.Log("cancel", cf.id, "which holds a connection:", isHeld, err)
 	}
 }
 
@@ -164,11 +227,13 @@ func (s *story) failOrMend() {
 	}
 	if s.mends[node] == nil {
 		s.mends[node] = s.inject(kind, node%2)
+		s.leaderDied = s.leaderDied || node == storysLeader
 		s.Log(kind, node)
 		if s.dice.IntN(2) == 1 {
 			return
 		}
 	}
+	s.judgeStartedAlone = s.judgeStartedAlone || node == 0 && s.mends[storysLeader] != nil
 	s.mends[node]()
 	s.mends[node] = nil
 	s.Log("mend", node)
@@ -197,20 +262,22 @@ func (s *story) wait() {
 }
 
 func (s *story) closeAll() {
-	for _, w := range s.ways {
-		s.read, s.written = s.read+w.read.Load(), s.written+w.written.Load()
+	for _, c := range s.open {
+		if c.isBroken() && !c.mayBeReset {
+			s.Error("a connection was reset with no cause")
+		}
+		c.close()
 	}
-	for _, p := range s.pairs {
-		p.close()
-	}
-	s.pairs, s.ways, s.isHeld = nil, nil, false
+	s.open = nil
 }
 
 func (s *story) reconnect() {
 	s.closeAll()
 	for range *storyConnections {
 		p := s.connect(0, 1)
-		s.pairs, s.ways = append(s.pairs, p), append(s.ways, newOneWay(s.ctx, p.client, p.server), newOneWay(s.ctx, p.server, p.client))
+		c := &storyConnection{pair: p, ways: [2]*oneWay{newOneWay(s.ctx, p.client, p.server), newOneWay(s.ctx, p.server, p.client)}}
+		c.tenures = []*storyTenure{{owners: []owner{s.own}}}
+		s.open, s.all = append(s.open, c), append(s.all, c)
 	}
 }
 
@@ -218,9 +285,12 @@ func (s *story) reconnect() {
 func (s *story) readAll(patience time.Duration) bool {
 	for by := time.Now().Add(patience); time.Now().Before(by); time.Sleep(5 * time.Millisecond) {
 		isOver := true
-		for i, w := range s.ways {
-			w.toRead.Store(w.toWrite.Load())
-			isOver = isOver && (w.read.Load() == w.toWrite.Load() || w.isBroken.Load() || s.ways[i^1].isBroken.Load())
+		for _, c := range s.open {
+			for _, w := range c.ways {
+				w.toRead.Store(w.toWrite.Load())
+				isOver = isOver && (w.read.Load() == w.toWrite.Load() || c.isBroken())
+			}
+			c.noteRequests()
 		}
 		if isOver {
 			return true
@@ -231,7 +301,7 @@ func (s *story) readAll(patience time.Duration) bool {
 
 func (s *story) conclude() {
 	s.heal()
-	for _, mend := range s.mends {
+	for _, mend := range slices.Backward(s.mends[:]) {
 		if mend != nil {
 			mend()
 		}
@@ -243,30 +313,20 @@ func (s *story) conclude() {
 	s.closeAll()
 	s.expectNothingLeft()
 	for _, cf := range s.coflows {
-		s.job.SealAndWait(s.ctx, cf.ID, client.Seal{Tunnels: true, Received: true, AcceptBroken: true})
+		s.jobs[cf.tenant].SealAndWait(s.ctx, cf.id, client.Seal{Tunnels: true, Received: true, AcceptBroken: true})
 	}
 	s.check(cluster.AwaitFinalCounts(s.ctx, s.job))
 
-	var billed int64
-	var isLowerBound bool
+	var faults []string
 	// The looks go on for a while, since a byte that is billed twice may come late.
-	for looks, by := 15, time.Now().Add(15*time.Second); looks > 0 && time.Now().Before(by); time.Sleep(100 * time.Millisecond) {
-		usage := must(s.Admin.Insight().GetUsage(s.ctx, new(apiv1.GetUsageRequest)))
-		billed, isLowerBound = 0, strings.Contains(usage.LowerBound, "lost")
-		for _, row := range usage.Rows {
-			billed += int64(row.Bytes)
-		}
-		if billed >= s.read || isLowerBound {
+	for looks, by := 15, time.Now().Add(20*time.Second); looks > 0 && time.Now().Before(by); time.Sleep(100 * time.Millisecond) {
+		faults = s.findWrongOwners()
+		if faults == nil {
 			looks--
 		}
 	}
-	s.Logf("read %d, written %d, billed %d, as a lower bound: %v", s.read, s.written, billed, isLowerBound)
-	if billed > s.written || billed < s.read && !isLowerBound {
-		s.Fail()
-		for _, cf := range s.coflows[:s.claimed] {
-			cf = must(s.job.Get(s.ctx, cf.ID))
-			s.Log(cf.ID, cf.State, cf.Service, cf.Reason)
-		}
+	for _, fault := range faults {
+		s.Error(fault)
 	}
 }
 

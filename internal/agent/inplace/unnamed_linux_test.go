@@ -29,6 +29,21 @@ func TestAnUploadThatItsSenderNeverNamesNeverPassesForExact(t *testing.T) {
 	b.expectLowerBound(cf, namedBytes, namedBytes+unnamedBytes)
 }
 
+// No leader and no disk has the count, and the judge's kernel is lost too.
+func TestAServersHostStandsInForAJudgeThatHasForgottenAnUpload(t *testing.T) {
+	testenv.Long(t)
+	const size = 20 * coflow.KB
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	b.transfer(p.client, p.server, size)
+	restart := b.inject(fault.KillAgent, 0)
+	b.transfer(p.client, p.server, size)
+	b.forgetKernel(0)
+	restart()
+	b.eventually("the coflow counts all bytes", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(2*size) })
+}
+
 const namedBytes, unnamedBytes = 20 * coflow.KB, 100
 
 func moveUnnamedBytes(t *testing.T, sender int) (_ *testbed, _ client.Coflow, restart func()) {

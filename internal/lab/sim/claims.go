@@ -36,12 +36,13 @@ type claim struct {
 
 	confirmed, ended bool
 
-	marked, countedFrom coflow.Bytes
-	movedAtVisit        coflow.Bytes
-	busyUntil           coflow.Time
-	visitAt, reopenAt   coflow.Time
-	isPrompted          bool
-	promptFlags         signalFlags
+	marked            coflow.Bytes
+	countsAgain       bool
+	movedAtVisit      coflow.Bytes
+	busyUntil         coflow.Time
+	visitAt, reopenAt coflow.Time
+	isPrompted        bool
+	promptFlags       signalFlags
 }
 
 func (m *machine) ticketOf(s *socket) coflow.Ticket { return m.tickets.of(s.key.Coflow) }
@@ -165,6 +166,9 @@ func (m *machine) reconcile(s *socket) {
 	if s.flow == nil && s.side == coflow.Egress && !s.gone {
 		m.openLane(s)
 	}
+	if s.side == coflow.Egress && s.counted != nil && !s.ended {
+		m.count(s, false)
+	}
 	if s.gone {
 		m.endClaim(s)
 	} else if s.flow != nil {
@@ -241,10 +245,6 @@ func (m *machine) acceptLane(in *host.Inbound) {
 	m.takeUp(s)
 	m.dropFlow(s)
 	s.mark, s.flow, t.socket, t.origin, in.Owner = mark, t, s, s.moved, t
-	if s.marked == 0 && t.from > 0 {
-		s.countedFrom = t.from
-		in.BeganElsewhere()
-	}
 	m.core.Receiver.ReceiveOn(m.local, in, t)
 	t.countAnnounced()
 	m.prompt(s, 0)
@@ -264,6 +264,19 @@ func (m *machine) dropFlow(s *socket) {
 	s.flow = nil
 }
 
+// count is for a socket that this host has opened. Those only send.
+func (m *machine) count(s *socket, final bool) {
+	n := s.moved - s.marked
+	if s.countsAgain {
+		m.core.Counts.MayBeUnnamed(m.local, m.ticketOf(s))
+		n = 0
+	}
+	if s.moved > s.marked || final {
+		m.core.Counts.MovedInPlace(m.local, m.ticketOf(s), host.InPlaceMark{Number: s.mark, Side: coflow.Egress, Peer: s.peer, Bytes: s.moved, Final: final}, n)
+	}
+	s.marked, s.countsAgain = s.moved, false
+}
+
 // endClaim follows the end of a socket.
 func (m *machine) endClaim(s *socket) {
 	if s.ended {
@@ -276,12 +289,12 @@ func (m *machine) endClaim(s *socket) {
 	if s.counted == nil {
 		return
 	}
-	if s.flow != nil && s.side == coflow.Ingress { // The agent may have been paused while the last bytes came.
-		s.flow.markArrived()
-	}
 	m.dropFlow(s)
 	if s.side == coflow.Egress {
-		m.core.Counts.SentInPlace(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, true)
+		m.count(s, true)
+	} else if s.isPeerLost {
+		mark := host.InPlaceMark{Number: s.mark, Peer: s.peer, Bytes: min(s.moved, s.ready), StandsIn: true}
+		m.core.Counts.MovedInPlace(m.local, m.ticketOf(s), mark, 0)
 	}
 	switch {
 	case !s.counted.AtStake() || s.confirmed:
@@ -303,7 +316,7 @@ func (m *machine) restoreClaims() {
 	m.core.Learn(m.local, m.kernel.setup)
 	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {
-		s.claim, s.terms = claim{mark: s.mark, ended: s.ended}, lane.Terms{}
+		s.claim, s.terms = claim{mark: s.mark, ended: s.ended, countsAgain: true}, lane.Terms{}
 		if s.paired && !s.ended {
 			m.takeUp(s)
 			if s.side == coflow.Egress {

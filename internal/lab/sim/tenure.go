@@ -108,16 +108,11 @@ func (t *tenure) follow() {
 	m, s := t.machine, t.socket
 	t.lookIfChanged()
 	if t.out != nil {
-		if s.moved > s.marked {
-			s.marked = s.moved
-			m.core.Counts.SentInPlace(m.local, m.ticketOf(s), s.mark, s.peer, s.moved, false)
-		}
 		if s.program == succeeded {
 			m.core.Sender.FinishLane(m.local, t.out, s.size-t.from)
 		}
 		return
 	}
-	t.markArrived()
 	if t.asked && s.taken == s.moved {
 		t.asked = false
 		m.core.Receiver.Answered(m.local, t.in, t.askedAbout)
@@ -133,15 +128,6 @@ func (t *tenure) countAnnounced() {
 	if n := t.in.Announced() - t.announced; n > 0 {
 		t.announced += n
 		t.machine.core.Counts.AddReceived(t.in, n)
-		t.markArrived()
-	}
-}
-
-func (t *tenure) markArrived() {
-	s := t.socket
-	if arrived := min(s.moved, max(t.from+t.announced, s.ready)); arrived > s.marked {
-		t.machine.core.Counts.ArrivedInPlace(t.machine.local, t.in, s.mark, arrived, max(arrived-max(s.marked, s.countedFrom), 0))
-		s.marked = arrived
 	}
 }
 

@@ -93,14 +93,20 @@ func TunnelSink(h coflow.Host, incarnation uint64) Sink {
 
 const sourceBit = 1 << 31
 
+// UploadSink stands for all receivers of what a host sends in the connections in place that it has opened. They count none of it.
+func UploadSink(h coflow.Host) Sink { return Sink(h) | sourceBit }
+
+// IsOfUploads reports whether UploadSink has made the name.
+func (s Sink) IsOfUploads() bool { return s&sourceBit != 0 && !s.IsOfTunnels() }
+
 // AsSource turns a TunnelSink into the name of a sum of what that agent's tunnels have sent.
 func (s Sink) AsSource() Sink { return s | sourceBit }
 
 // IsSource reports whether AsSource has made the name.
-func (s Sink) IsSource() bool { return s&sourceBit != 0 }
+func (s Sink) IsSource() bool { return s&sourceBit != 0 && s.IsOfTunnels() }
 
-// Host is where the bytes have arrived, unless the sink IsSource.
-func (s Sink) Host() coflow.Host { return coflow.Host(uint32(s)) }
+// Host is the one that keeps the sink's sum.
+func (s Sink) Host() coflow.Host { return coflow.Host(uint32(s) &^ sourceBit) }
 
 // IsOfTunnels reports whether TunnelSink has made the name.
 func (s Sink) IsOfTunnels() bool { return s>>32 != 0 }

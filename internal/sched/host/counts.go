@@ -46,13 +46,10 @@ func (k *Counts) passed(f *flow, n coflow.Bytes) {
 // Proven says that a reader has a receipt for the offset at which it has attached.
 func (k *Counts) Proven(in *Inbound) {
 	if in.held > 0 {
-		in.BeganElsewhere()
+		in.coflow.counts.BeganElsewhere()
 	}
 	k.reach(&in.flow, in.held)
 }
-
-// BeganElsewhere says that some of a flow's bytes may have come before this agent counted them.
-func (in *Inbound) BeganElsewhere() { in.coflow.counts.BeganElsewhere() }
 
 // reach notes that so many of a flow's bytes have been sent.
 func (k *Counts) reach(f *flow, bytes coflow.Bytes) {
@@ -75,7 +72,7 @@ func (f *flow) closeCount(err error) {
 	f.count.Close((!f.count.IsShared() || f.Metered || err != nil) && !f.coflow.state.Ended())
 }
 
-// NewNumber returns a number for SentInPlace and ArrivedInPlace, or 0 if the coflow is not counted.
+// NewNumber returns a number for an InPlaceMark, or 0 if the coflow is not counted.
 func (k *Counts) NewNumber(now coflow.Time, t coflow.Ticket) coflow.FlowID {
 	if c := k.coflows.forTicket(now, t); c.isCounted() {
 		return k.keeper.NewNumber(&c.counts)
@@ -83,31 +80,27 @@ func (k *Counts) NewNumber(now coflow.Time, t coflow.Ticket) coflow.FlowID {
 	return 0
 }
 
-// SentInPlace says that so many bytes of a connection in place have been sent to a peer, and whether no more will be.
-func (k *Counts) SentInPlace(now coflow.Time, t coflow.Ticket, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
-	if c := k.coflows.forTicket(now, t); c.mayRaise() && number >= coflow.FirstTunnelFlow {
-		k.keeper.SentInPlace(&c.counts, number, to, bytes, final)
+// An InPlaceMark is the watermark of one direction of a claim.
+type InPlaceMark = counts.InPlaceMark
+
+// MovedInPlace raises a watermark of a connection that this host has opened. The last n of its bytes have never been named before.
+func (k *Counts) MovedInPlace(now coflow.Time, t coflow.Ticket, m InPlaceMark, n coflow.Bytes) {
+	c := k.coflows.forTicket(now, t)
+	if n > 0 {
+		k.coflows.noteReceived(now, c, n)
+	}
+	if c.mayRaise() && m.Number >= coflow.FirstTunnelFlow {
+		k.keeper.MovedInPlace(&c.counts, m, n)
 	}
 }
 
-// ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
-func (k *Counts) ArrivedInPlace(now coflow.Time, in *Inbound, number coflow.FlowID, bytes, n coflow.Bytes) {
-	if n > 0 && !in.coflow.id.Standing() { // See Host.Book.
-		k.coflows.noteReceived(now, in.coflow, n)
-	}
-	if in.coflow.mayRaise() && number >= coflow.FirstTunnelFlow {
-		k.keeper.ArrivedInPlace(&in.count, in.countedEnd(), number, bytes, n)
-		if in.ended {
-			in.closeCount(nil)
-		}
-	}
-}
-
-// MayBeUnnamed says that a connection in place may have moved bytes that no ArrivedInPlace names, as while an agent was down.
+// MayBeUnnamed says that a connection in place may have moved bytes that no MovedInPlace names, as while its agent was down.
 // Watermarks make up for that. If the coflow's count takes none, nobody bills those bytes, and the ledger is told so.
 func (k *Counts) MayBeUnnamed(now coflow.Time, t coflow.Ticket) {
 	if !t.Coflow.Standing() {
-		k.coflows.forTicket(now, t).late.unnamed = true
+		c := k.coflows.forTicket(now, t)
+		c.late.unnamed = true
+		c.counts.BeganElsewhere()
 	}
 }
 

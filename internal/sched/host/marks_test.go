@@ -310,7 +310,7 @@ func TestABacklogOfMarksIsSpreadOverReportsThatSaySo(t *testing.T) {
 	s := newTestNet(t, 1)
 	h := s.hosts[0]
 	for range marks {
-		h.Counts.SentInPlace(s.now, ticket, h.Counts.NewNumber(s.now, ticket), 0, 1, true)
+		h.Counts.MovedInPlace(s.now, ticket, InPlaceMark{Number: h.Counts.NewNumber(s.now, ticket), Bytes: 1, Final: true}, 0)
 	}
 	for range 2 {
 		h.reports = nil

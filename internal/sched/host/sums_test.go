@@ -223,22 +223,24 @@ func TestFinishedFlowsCountOnceBesideASum(t *testing.T) {
 }
 
 func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
-	c := newCrowd(t, 0)
-	c.run(20 * ms)
-	sender, receiver := c.hosts[0], c.hosts[1]
-	var numbers [crowdFlows]coflow.FlowID
-	for i := range numbers {
-		numbers[i] = sender.Counts.NewNumber(c.now, ticket)
-	}
-	for round := coflow.Bytes(1); round <= 3; round++ {
-		for i, number := range numbers {
-			sender.Counts.SentInPlace(c.now, ticket, number, 1, round*crowdBytes, round == 3 && i%2 == 0)
-			receiver.Counts.ArrivedInPlace(c.now, receiver.Receiver.flows.byKey[c.flows[i].Key], number, round*crowdBytes, crowdBytes)
+	for side := range coflow.Side(2) {
+		c := newCrowd(t, 0)
+		c.run(20 * ms)
+		opener := c.hosts[1]
+		var numbers [crowdFlows]coflow.FlowID
+		for i := range numbers {
+			numbers[i] = opener.Counts.NewNumber(c.now, ticket)
 		}
-		c.wantRounds(round)
-	}
-	if c.marksTold != 3+crowdFlows/2 {
-		t.Errorf("%d marks and sums were told, want three sums and the final marks", c.marksTold)
+		for round := coflow.Bytes(1); round <= 3; round++ {
+			for i, number := range numbers {
+				mark := InPlaceMark{Number: number, Side: side, Bytes: round * crowdBytes, Final: round == 3 && i%2 == 0}
+				opener.Counts.MovedInPlace(c.now, ticket, mark, crowdBytes)
+			}
+			c.wantRounds(round)
+		}
+		if c.marksTold != 3+crowdFlows/2 {
+			t.Errorf("%v: %d marks and sums were told, want three sums and the final marks", side, c.marksTold)
+		}
 	}
 }
 
@@ -259,10 +261,11 @@ func TestTheMarksOfEndedConnectionsInPlaceAreNotWithheld(t *testing.T) {
 	c := newCrowd(t, coflow.FirstTunnelFlow)
 	c.run(20 * ms)
 	receiver := c.hosts[1]
-	for _, out := range c.flows {
-		in := receiver.Receiver.flows.byKey[out.Key]
-		in.Metered = true
-		receiver.Counts.ArrivedInPlace(c.now, in, c.hosts[0].Counts.NewNumber(c.now, ticket), crowdBytes, crowdBytes)
+	for range c.flows {
+		mark := InPlaceMark{Number: receiver.Counts.NewNumber(c.now, ticket), Side: coflow.Ingress, Bytes: crowdBytes}
+		receiver.Counts.MovedInPlace(c.now, ticket, mark, crowdBytes)
+		mark.Final = true
+		receiver.Counts.MovedInPlace(c.now, ticket, mark, 0)
 	}
 	c.finish(c.flows)
 	c.wantRounds(1)

@@ -10,39 +10,41 @@ import (
 
 	"github.com/cilium/ebpf"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/cursor"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
 // A slot outlives its socket until an agent frees it, so it knows what a connection has moved while no agent ran. To bill each
-// byte once, the next agent must also know how many its predecessor had billed, and have that agent's book of them.
+// byte once, the next agent must also know where its predecessor's cursor stood, and have that agent's book of the bytes behind it.
 //
-// Two pinned arrays keep an account for each slot, and the book. They change together, in numbered rounds: a round writes
-// beside what the last one has left, and one store of its number commits it. So a kill at any instruction leaves the accounts
+// Two pinned arrays keep a cursor for each slot, and the book. They change together, in numbered rounds: a round writes
+// beside what the last one has left, and one store of its number commits it. So a kill at any instruction leaves the cursors
 // and the book of one round. No program reads the arrays, so they are no part of the layout that decides whether a build can
 // take over the connections.
 
 const (
-	accountsPin = "accounts"
-	bookPin     = "book"
-	longestBook = 256 << 10
+	cursorsPin     = "cursors"
+	formerBillsPin = "accounts"
+	bookPin        = "book"
+	longestBook    = 256 << 10
 )
 
-// A Bill says which of a connection's bytes need no more billing.
-type Bill struct {
-	Settled   coflow.Bytes // So many have been billed, or were those of claims that are over.
+// A FormerBill is what an agent of protocol 14 kept in place of a cursor.
+type FormerBill struct {
+	Settled   coflow.Bytes // So many bytes have been billed, or were those of claims that are over.
 	LastClaim uint64       // This is the serial of the claim that was last added to them.
 	InDoubt   bool         // An unknown number of the others have been counted.
 }
 
 // An entry is void unless it has its slot's generation, which rises with each new connection.
-type entry struct {
-	Bill
+type entry[T any] struct {
+	value      T
 	generation uint32
 }
 
-type account struct {
+type account[T any] struct {
 	round       atomic.Uint64 // that wrote now
-	now, before entry
+	now, before entry[T]
 }
 
 type book struct {
@@ -55,73 +57,82 @@ type book struct {
 
 // openBills undoes the round that a kill has interrupted.
 func (k *Kernel) openBills() error {
-	_, err := os.Stat(filepath.Join(k.pins, accountsPin))
-	isNew := errors.Is(err, os.ErrNotExist)
 	books, err := sharePinned[book](k, bookPin, 1)
 	if err != nil {
 		return err
 	}
 	k.book = &books[0]
-	k.accounts, err = sharePinned[account](k, accountsPin, len(k.slots))
-	for number := range k.accounts {
-		a, s := &k.accounts[number], &k.slots[number]
-		a.rollBack(k.book.round.Load())
-		if isNew && atomic.LoadUint32(&s.Taken) != 0 { // Whatever held the slot until now has billed in its own way.
-			a.now = entry{Bill{InDoubt: true}, atomic.LoadUint32(&s.Generation)}
-		}
+	k.cursors, err = sharePinned[account[cursor.Places]](k, cursorsPin, len(k.slots))
+	for number := range k.cursors {
+		k.cursors[number].rollBack(k.book.round.Load())
+	}
+	if err == nil {
+		err = k.openFormerBills()
 	}
 	return err
 }
 
-func (a *account) rollBack(committed uint64) {
+// openFormerBills unpins those once no connection has one.
+func (k *Kernel) openFormerBills() (err error) {
+	pin, isNeeded := filepath.Join(k.pins, formerBillsPin), false
+	if _, err := os.Stat(pin); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	k.formerBills, err = sharePinned[account[FormerBill]](k, formerBillsPin, len(k.slots))
+	for number := range k.formerBills {
+		k.formerBills[number].rollBack(k.book.round.Load())
+		_, isValid := k.formerBills[number].of(&k.slots[number])
+		isNeeded = isNeeded || isValid
+	}
+	if err == nil && !isNeeded {
+		err = os.Remove(pin)
+	}
+	return err
+}
+
+func (a *account[T]) rollBack(committed uint64) {
 	if a.round.Load() > committed {
 		a.now = a.before
 		a.round.Store(committed)
 	}
 }
 
-// Delivered returns how many bytes TCP has delivered, in both directions. It can lag by a packet. This host must have opened the connection.
-func (c *Conn) Delivered() coflow.Bytes {
-	totals, st, first := c.State(), c.State(), c.slot.First // A total must not have a FIN that the rest lacks.
-
-	sent := payloadIn(totals.AckedTotal-1, Seq(first[coflow.Egress]), st.Written, st.isFinAcked()) // TCP counts the SYN too.
-	return sent + payloadIn(totals.ReceivedTotal, Seq(first[coflow.Ingress]), st.Received, st.Has(finTaken))
-}
-
-// payloadIn takes any FIN off a direction's total. One that passes as the socket ends is in no total, which only the sequence
-// numbers show. They cannot if the first is not known, or the SYN had bytes.
-func payloadIn(total int64, first, end Seq, hasFin bool) coflow.Bytes {
-	beyond := (first + Seq(total)).Since(end)
-	if first != 0 && beyond == 1 || hasFin && (first == 0 || beyond > 1) {
-		total--
+func (a *account[T]) of(s *bpfSlot) (value T, isValid bool) {
+	if generation := atomic.LoadUint32(&s.Generation); generation == 0 || a.now.generation != generation {
+		return value, false
 	}
-	return coflow.Bytes(max(total, 0))
+	return a.now.value, true
 }
 
-// Bill returns what SetBill was last given.
-func (c *Conn) Bill() Bill {
-	if now := c.kernel.accounts[c.Number].now; now.generation == atomic.LoadUint32(&c.slot.Generation) {
-		return now.Bill
+// FormerBill is empty unless an agent of protocol 14 has had the connection.
+func (c *Conn) FormerBill() (b FormerBill) {
+	if c.kernel.formerBills != nil {
+		b, _ = c.kernel.formerBills[c.Number].of(c.slot)
 	}
-	return Bill{}
+	return b
 }
 
-// SetBill holds for the next agent only once CommitBills has followed.
-func (c *Conn) SetBill(b Bill) {
-	a := &c.kernel.accounts[c.Number]
-	if !c.HasUncommittedBill() {
+// KeptCursor returns what KeepCursor was last given, if anything.
+func (c *Conn) KeptCursor() (at cursor.Places, isKept bool) {
+	return c.kernel.cursors[c.Number].of(c.slot)
+}
+
+// KeepCursor holds for the next agent only once CommitBills has followed.
+func (c *Conn) KeepCursor(at cursor.Places) {
+	a := &c.kernel.cursors[c.Number]
+	if !c.HasUncommittedCursor() {
 		a.before = a.now
 		a.round.Store(c.kernel.book.round.Load() + 1)
 	}
-	a.now = entry{b, atomic.LoadUint32(&c.slot.Generation)}
+	a.now = entry[cursor.Places]{at, atomic.LoadUint32(&c.slot.Generation)}
 }
 
-// HasUncommittedBill reports whether SetBill has come since CommitBills.
-func (c *Conn) HasUncommittedBill() bool {
-	return c.kernel.accounts[c.Number].round.Load() > c.kernel.book.round.Load()
+// HasUncommittedCursor reports whether KeepCursor has come since CommitBills.
+func (c *Conn) HasUncommittedCursor() bool {
+	return c.kernel.cursors[c.Number].round.Load() > c.kernel.book.round.Load()
 }
 
-// CommitBills leaves all bills to the next agent, with a book that has their bytes. If that is too long, it leaves an empty one.
+// CommitBills leaves all cursors to the next agent, with a book that has their bytes. If that is too long, it leaves an empty one.
 func (k *Kernel) CommitBills(text []byte) {
 	round := k.book.round.Load() + 1
 	next := &k.book.texts[round%2]

@@ -1,26 +1,30 @@
 package clamp
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/cursor"
+)
 
 func TestAKillLeavesTheBillsAndTheBookOfOneRound(t *testing.T) {
-	k := &Kernel{accounts: make([]account, 1), book: new(book)}
-	c := &Conn{kernel: k, slot: new(bpfSlot)}
-	expectAfterKill := func(want Bill, text string) {
+	k := &Kernel{cursors: make([]account[cursor.Places], 1), book: new(book)}
+	c := &Conn{kernel: k, slot: &bpfSlot{Generation: 1}}
+	expectAfterKill := func(want cursor.Places, text string) {
 		t.Helper()
-		k.accounts[0].rollBack(k.book.round.Load())
-		if c.Bill() != want || string(k.Book()) != text {
-			t.Fatalf("the next agent finds %+v and %q, want %+v and %q", c.Bill(), k.Book(), want, text)
+		k.cursors[0].rollBack(k.book.round.Load())
+		if at, _ := c.KeptCursor(); at != want || string(k.Book()) != text {
+			t.Fatalf("the next agent finds %+v and %q, want %+v and %q", at, k.Book(), want, text)
 		}
 	}
-	c.SetBill(Bill{Settled: 1})
-	expectAfterKill(Bill{}, "")
-	c.SetBill(Bill{Settled: 2})
+	c.KeepCursor(cursor.Places{{Seq: 1}})
+	expectAfterKill(cursor.Places{}, "")
+	c.KeepCursor(cursor.Places{{Seq: 2}})
 	k.CommitBills([]byte("two"))
-	c.SetBill(Bill{Settled: 3})
-	c.SetBill(Bill{Settled: 4})
-	expectAfterKill(Bill{Settled: 2}, "two")
+	c.KeepCursor(cursor.Places{{Seq: 3}})
+	c.KeepCursor(cursor.Places{{Seq: 4}})
+	expectAfterKill(cursor.Places{{Seq: 2}}, "two")
 	k.CommitBills([]byte("still two"))
-	expectAfterKill(Bill{Settled: 2}, "still two")
+	expectAfterKill(cursor.Places{{Seq: 2}}, "still two")
 	c.slot.Generation++
-	expectAfterKill(Bill{}, "still two")
+	expectAfterKill(cursor.Places{}, "still two")
 }

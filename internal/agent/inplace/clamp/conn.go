@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/cursor"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
@@ -276,7 +277,8 @@ func (c *Conn) Cgroup() uint64 { return c.slot.Cgroup }
 func (c *Conn) Intercept(user uint32) {
 	c.slot.User, c.slot.Cgroup, c.slot.First = user, 0, [2]uint32{}
 	// Programs that have since been removed may have held it, and their agent billed it.
-	c.kernel.accounts[c.Number].now = entry{Bill{Settled: c.Delivered()}, atomic.LoadUint32(&c.slot.Generation)}
+	passed, _ := c.Passed()
+	c.kernel.cursors[c.Number].now = entry[cursor.Places]{passed, atomic.LoadUint32(&c.slot.Generation)}
 	atomic.OrUint32(&c.slot.Events, uint32(Intercepted))
 }
 

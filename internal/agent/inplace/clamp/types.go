@@ -46,7 +46,6 @@ const (
 	WriterDied  = Events(bpfEventWRITER_DIED) // It was Shut by the end of a process that was killed, or has failed.
 	Urgent      = Events(bpfEventURGENT)      // Urgent data has passed, either way.
 	resetCame   = Events(bpfEventRESET_CAME)
-	finTaken    = Events(bpfEventFIN_TAKEN)    // TCP has counted the FIN that was seen. It never does if the socket ends in between.
 	ReadsHidden = Events(bpfEventREADS_HIDDEN) // A layer above TCP, such as Multipath or the kernel's TLS, takes bytes from the socket before the program does.
 )
 

@@ -2,11 +2,11 @@
 //
 // A coflow's attained service is the sum of its watermarks. A watermark says how far some of its bytes have come, and is never
 // above what has been sent. So the leader keeps the highest that it hears of each, whoever tells it, however late and
-// however often. Both ends keep and tell every watermark, and either stands in for the other. There are three kinds:
+// however often. There are three kinds. Both ends keep and tell the first two, and either stands in for the other:
 //
 //   - An attempt at a stream has the watermark of its flow and attempt. Its acknowledgement, which has its size, takes over.
 //   - Tunnels die with either agent, so all that go from one agent to another share a watermark, which is their sum.
-//   - One direction of a connection in place outlives its flows. Its shell takes a number from NewNumber, and says how far it has come.
+//   - One direction of a connection in place outlives its flows. Only the host that has opened it keeps this kind.
 //
 // The shell saves a watermark before a reader gets the bytes, so that even the death of all who have seen them loses nothing.
 // A host with many flows reports sums in place of most watermarks: see sums.go.
@@ -72,6 +72,7 @@ type Coflow struct {
 	inPlace bool
 
 	ofHost    sum // what this agent has received in streams and in connections in place
+	uploaded  sum // what it has sent in connections in place that it has opened
 	ofTunnels sum
 	sent      sum           // what its tunnels have sent, in case a coflow completes before their exits are heard
 	subtotal  sum           // of the watermarks that are inSubtotal, or were until they were forgotten

@@ -120,20 +120,30 @@ func (k *Keeper) NewNumber(c *Coflow) coflow.FlowID {
 	return markNumber(agentID(k.host, k.incarnation), 0) + c.issued
 }
 
-// SentInPlace says that so many bytes of a connection in place have been sent to a peer, and whether no more will be.
-func (k *Keeper) SentInPlace(c *Coflow, number coflow.FlowID, to coflow.Host, bytes coflow.Bytes, final bool) {
-	c.inPlace = true
-	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
-	k.mayWait(m, to, coflow.Egress)
-	k.mergeMark(m, wire.Watermark{Bytes: bytes, Sink: wire.HostSink(to), Final: final})
+// An InPlaceMark is the watermark of one direction of a claim. Only the host that has opened the connection keeps it.
+type InPlaceMark struct {
+	Number coflow.FlowID
+	Side   coflow.Side
+	Peer   coflow.Host
+	Bytes  coflow.Bytes
+	Final  bool
+	// StandsIn says that the Peer has sent the bytes, and has lost its record of them.
+	StandsIn bool
 }
 
-// ArrivedInPlace says that so many bytes of a connection in place have arrived, of which the last n have never been named before.
-func (k *Keeper) ArrivedInPlace(f *Flow, end End, number coflow.FlowID, bytes, n coflow.Bytes) {
-	c := end.Coflow
+// MovedInPlace raises such a watermark. The last n of its bytes have never been named before.
+func (k *Keeper) MovedInPlace(c *Coflow, news InPlaceMark, n coflow.Bytes) {
 	c.inPlace = true
-	c.Received(n)
-	f.watermark = k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: number})
-	k.mayWait(f.watermark, end.Peer, coflow.Ingress)
-	k.mergeMark(f.watermark, wire.Watermark{Bytes: bytes, Sink: wire.HostSink(k.host)})
+	sink, sum := wire.HostSink(k.host), &c.ofHost
+	if news.Side == coflow.Egress {
+		sink, sum = wire.UploadSink(k.host), &c.uploaded
+	}
+	if news.StandsIn {
+		sink = wire.UploadSink(news.Peer)
+	}
+	sum.bytes += n
+	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: news.Number})
+	m.pressing = m.pressing || news.StandsIn
+	k.mayWait(m, news.Peer, news.Side)
+	k.mergeMark(m, wire.Watermark{Bytes: news.Bytes, Sink: sink, Final: news.Final})
 }

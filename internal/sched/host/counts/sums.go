@@ -95,9 +95,9 @@ func (k *Keeper) withholdMark(m *watermark) bool {
 	return true
 }
 
-// lacksSum reports whether a watermark is of bytes that this host has received, and its sum of those may not be whole.
+// lacksSum reports whether a watermark belongs in a sum of this host's that outlives its agents, and may not be whole.
 func (k *Keeper) lacksSum(m *watermark) bool {
-	return m.inbound && !m.Sink.IsOfTunnels() && (m.coflow.partial || k.start == 0 || m.coflow.ticket.Turnover < k.start)
+	return (m.inbound || m.Sink.IsOfUploads()) && !m.Sink.IsOfTunnels() && (m.coflow.partial || k.start == 0 || m.coflow.ticket.Turnover < k.start)
 }
 
 // enrolMark returns the subtotal that a crowded host's watermark joins as it is told, or 0.
@@ -116,6 +116,8 @@ func (m *watermark) needSum() {
 	switch sums := m.coflow; {
 	case m.inSubtotal:
 		sums.subtotal.needed = true
+	case m.Sink.IsOfUploads():
+		sums.uploaded.needed = true
 	case m.inbound && m.Sink.IsOfTunnels():
 		sums.ofTunnels.needed = true
 	case m.inbound:
@@ -127,16 +129,16 @@ func (m *watermark) needSum() {
 
 func (s *sum) isUntold() bool { return s.needed && s.bytes > s.told }
 
-// HasUntoldSum concerns only what has been received.
+// HasUntoldSum leaves out what tunnels have sent.
 func (c *Coflow) HasUntoldSum() bool {
-	return c.ofHost.isUntold() || c.subtotal.isUntold() || c.ofTunnels.isUntold()
+	return c.ofHost.isUntold() || c.uploaded.isUntold() || c.subtotal.isUntold() || c.ofTunnels.isUntold()
 }
 
 // AppendSums appends the sums that go with a coflow's row. A flow's end changes its coflow, so the report that tells of it
 // has them. What tunnels have sent is told only if the coflow has done more than grow.
 func (k *Keeper) AppendSums(watermarks []wire.Watermark, c *Coflow, full, eventful bool) []wire.Watermark {
 	tell := func(s *sum, as wire.Watermark) {
-		if s.isUntold() || s.needed && full {
+		if s.isUntold() || s.needed && full && s.bytes > 0 {
 			s.told = s.bytes
 			as.Coflow, as.Bytes, as.Sum = c.id, s.bytes, true
 			watermarks = append(watermarks, as)
@@ -144,6 +146,7 @@ func (k *Keeper) AppendSums(watermarks []wire.Watermark, c *Coflow, full, eventf
 	}
 	own, tunnels := wire.HostSink(k.host), wire.TunnelSink(k.host, k.incarnation)
 	tell(&c.ofHost, wire.Watermark{Sink: own})
+	tell(&c.uploaded, wire.Watermark{Sink: wire.UploadSink(k.host)})
 	tell(&c.subtotal, wire.Watermark{Sink: own, Subtotal: k.subtotalID, Flow: c.members})
 	tell(&c.ofTunnels, wire.Watermark{Sink: tunnels})
 	if full || eventful {
