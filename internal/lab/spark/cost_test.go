@@ -81,6 +81,19 @@ func TestASharedServer(t *testing.T) {
 				r.Errorf("another session's coflow is %s of %s", cf.Name, cf.Tenant)
 			}
 		})
+		r.step("so it does for a DataFrame that ends as an RDD", func(r rig) { // ZE4
+			before := r.lastCoflow().ID
+			r.run(app, Job{"as_session_through_an_rdd", 10_000, 8})
+			name, stages := regexp.MustCompile(`/bob/(query-\d+/)?stage-\d+\.0$`), 0
+			for _, cf := range must(r.Admin.List(r.ctx, client.Filter{Limit: 2}))(r) {
+				if cf.ID != before && cf.Tenant == "hog" && name.MatchString(cf.Name) {
+					stages++
+				}
+			}
+			if stages != 2 {
+				r.Errorf("%d of its two shuffles are the session's; the last is %+v", stages, r.lastCoflow())
+			}
+		})
 		r.step("seals need no listener", func(r rig) {
 			r.run(app, Job{Name: "jam_listeners"})
 			before := must(r.Tunnelled(r.ctx))(r)

@@ -128,6 +128,29 @@ def as_session(rows, partitions):
     return digest(session.range(0, rows, 1, partitions).repartition(partitions, "id").selectExpr("sum(id)").collect())
 
 
+def as_session_through_an_rdd(rows: int, partitions: int) -> str:
+    """Spark copies no settings into this job, and without adaptive execution it has all three stages."""
+    session = spark.newSession()
+    for setting in "shufflefair.tenant=hog", "shufflefair.user=bob", "sql.adaptive.enabled=false":
+        session.sql(f"set spark.{setting}")
+    spread = session.range(0, rows, 1, partitions).repartition(partitions, "id")
+    return str(spread.groupBy(spread.id % 1000).count().rdd.count())
+
+
+def fetch_from(port: int, _: int) -> str:
+    """Has the driver fetch a block of the test's application from another driver on its host."""
+    service = context._jvm.org.apache.spark.SparkEnv.get().blockManager().blockTransferService()
+    return str(service.fetchBlockSync(service.hostName(), port, "driver", "test_shared", None).size())
+
+
+def store_a_block(*_: int) -> str:
+    blocks = context._jvm.org.apache.spark.SparkEnv.get().blockManager()
+    storage = context._jvm.org.apache.spark.storage
+    of_any_type = context._jvm.scala.reflect.ClassTag.Any()
+    blocks.putSingle(storage.TestBlockId("shared"), "its own rows", storage.StorageLevel.MEMORY_ONLY_SER(), False, of_any_type)
+    return str(blocks.blockTransferService().port())
+
+
 def broadcast(rows, _):
     shared = context.broadcast(os.urandom(1000 * rows))
     return str(context.parallelize(range(2), 2).barrier().mapPartitions(lambda _: [len(shared.value)]).sum())

@@ -25,7 +25,7 @@ import scala.runtime.BoxedUnit;
  * broadcast joins the coflow of the stage that reads it, and all else goes to the original. Such a
  * piece goes direct if no agent can carry it, since its server may be a driver outside the cluster.
  * So it does once its stage has waited 2 s for a coflow: its task holds Spark's lock on that broadcast,
- * which the stages that have the tenant's places may need.
+ * which the stages that have the tenant's places may need. Under encrypt_payload it takes the standing coflow instead.
  */
 final class Broadcasts extends BlockTransferService {
   /** Each stage's own code is a smaller broadcast, and must not wait for a coflow. */

@@ -41,6 +41,9 @@ final class Coflows {
 
   private static final long RETRY_MS = 250;
 
+  /** A stopping driver waits this long for the registrations under way, which no cancel may overtake. */
+  private static final long STOPPING_MS = 5_000;
+
   private static final long WATCH_MS = 3_000;
 
   private final Tenants tenants;
@@ -55,6 +58,7 @@ final class Coflows {
   private final Map<String, Integer> successors = new LruMap<>(); // by stage attempt
   private final Map<Integer, String> latestOfStage = new LruMap<>();
   private boolean sealing;
+  private volatile boolean stopping;
 
   /** What Spark has said of a stage attempt. */
   private enum Outcome {
@@ -159,7 +163,10 @@ final class Coflows {
   }
 
   private void awaitAnswer(Coflow coflow) {
-    long deadline = coflow.askedAt + ANSWER_MS;
+    awaitAnswer(coflow, coflow.askedAt + ANSWER_MS);
+  }
+
+  private void awaitAnswer(Coflow coflow, long deadline) {
     try {
       while (coflow.registering && Clock.ms() < deadline) {
         wait(Math.max(1, deadline - Clock.ms()));
@@ -209,10 +216,15 @@ final class Coflows {
 
   /** Tries once to end what is left as the application stops. What it cannot end expires. */
   void endAll() {
+    stopping = true;
     synchronized (this) {
       for (Coflow coflow : new ArrayList<>(open.values())) {
         outcomes.putIfAbsent(coflow.attempt, Outcome.FAILED);
         close(coflow);
+      }
+      long deadline = Clock.ms() + STOPPING_MS;
+      for (Coflow coflow : new ArrayList<>(unsealed)) {
+        awaitAnswer(coflow, deadline);
       }
     }
     sealClosed();
@@ -381,14 +393,16 @@ final class Coflows {
   private void end(Coflow coflow) throws Failure {
     long id = idOf(coflow);
     Outcome outcome = outcomeOf(coflow);
-    if (outcome == Outcome.FAILED) {
+    if (id == 0) {
+      coflow.tenant.agent.cancel(coflow.name, "its stage no longer waits for it");
+    } else if (outcome == Outcome.FAILED) {
       coflow.tenant.agent.cancel(id, "its stage attempt has failed, or was stopped");
     } else {
       coflow.tenant.agent.seal(id, outcome == Outcome.SUCCEEDED || coflow.lent == 0);
     }
   }
 
-  /** A coflow that was queued, or whose answer was lost, would hold a place until it expired. */
+  /** A coflow whose answer was lost would hold a place until it expired. This returns 0 for one that must leave the queue. */
   private long idOf(Coflow coflow) throws Failure {
     synchronized (this) {
       if (coflow.id == 0) {
@@ -400,10 +414,20 @@ final class Coflows {
         throw new Failure(Reason.NOT_ADMITTED, coflow.name + " is being registered");
       }
     }
-    JsonNode answer = ask(coflow, false);
-    synchronized (this) {
-      coflow.id = answer.path("id").asLong();
-      return coflow.id;
+    if (outcomeOf(coflow) == Outcome.FAILED) { // It needs no seal, and so no id.
+      return 0;
+    }
+    try {
+      JsonNode answer = ask(coflow, false);
+      synchronized (this) {
+        coflow.id = answer.path("id").asLong();
+        return coflow.id;
+      }
+    } catch (Failure failure) {
+      if (failure.reason != Reason.NOT_ADMITTED || !stopping) {
+        throw failure;
+      }
+      return 0;
     }
   }
 }

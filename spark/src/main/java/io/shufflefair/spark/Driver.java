@@ -30,6 +30,12 @@ final class Driver implements DriverPlugin {
   /** The same, but for a stage that has no coflow yet it registers none, and gives an error. */
   static final String PEEK = "peek";
 
+  /** The same, but it gives the tenant's standing ticket as both, which needs no admission. */
+  static final String STANDING = "standing";
+
+  /** Whether the executor's host has encrypt_payload. The answer says whether any of the application's has. */
+  static final String ENCRYPTS = "encrypts";
+
   /** The pairs of stage and attempt that have tasks on the executor. */
   static final String IN_USE = "inUse";
 
@@ -67,7 +73,10 @@ final class Driver implements DriverPlugin {
 
   private final Clock clock = new Clock();
   private final Map<String, Boolean> warnings = new LruMap<>();
+  private final Map<Integer, Origin> sessions = new LruMap<>(); // by stage
+  private volatile boolean someHostEncrypts;
   private SparkContext spark;
+  private Tenants tenants;
   private Internals internals;
   private Metrics metrics;
   private Coflows coflows;
@@ -83,6 +92,7 @@ final class Driver implements DriverPlugin {
     } catch (Failure failure) {
       throw new CannotStart(failure.getMessage());
     }
+    someHostEncrypts = hello.path("encrypt_payload").asBoolean();
     boolean hasPort = conf.contains(PORT) || conf.contains("spark.driver.blockManager.port");
     int ports = chooseShufflePort(spark.conf(), hello.path("ports"));
     try {
@@ -105,7 +115,7 @@ final class Driver implements DriverPlugin {
     metrics = new Metrics(context.metricRegistry());
     Tenants.Tenant own = new Tenants.Tenant(agent);
     own.setStandingTicket(hello.path("standing_ticket").textValue());
-    Tenants tenants = new Tenants(own, Settings.tokenDir(conf), clock);
+    tenants = new Tenants(own, Settings.tokenDir(conf), clock);
     String application = plain(conf.get(Settings.JOB, spark.appName()), 200);
     String urgency = conf.get(Settings.URGENCY, "");
     String problem = Settings.problemOfUrgency(urgency);
@@ -120,7 +130,7 @@ final class Driver implements DriverPlugin {
           public void onStageSubmitted(SparkListenerStageSubmitted event) {
             StageInfo stage = event.stageInfo();
             if (readsShuffle(stage) && event.properties() != null) {
-              Origin origin = Origin.of(event.properties()::getProperty);
+              Origin origin = whole(stage.stageId(), Origin.of(event.properties()::getProperty));
               coflows.expect(stage.stageId(), stage.attemptNumber(), origin);
             }
           }
@@ -154,6 +164,25 @@ final class Driver implements DriverPlugin {
       return stage.numTasks() > 0 && !((scala.collection.Seq<?>) parents).isEmpty();
     } catch (ReflectiveOperationException e) {
       return false;
+    }
+  }
+
+  /** Adds to a job's properties what its session says, and then what its application does. */
+  private Origin whole(int stage, Origin ofJob) {
+    if (!ofJob.query.isEmpty()) { // An SQL action has copied both.
+      return ofJob;
+    }
+    synchronized (sessions) {
+      return ofJob.or(sessions.computeIfAbsent(stage, this::sessionOf)).or(Origin.of(key -> spark.conf().get(key, null)));
+    }
+  }
+
+  private Origin sessionOf(int stage) {
+    try {
+      return Origin.of(Sessions.settingsOf(spark, stage));
+    } catch (ReflectiveOperationException e) {
+      LOG.warn("shufflefair: stage {} runs without its session's settings, which this Spark hides", stage, e);
+      return Origin.of(key -> null);
     }
   }
 
@@ -203,6 +232,11 @@ final class Driver implements DriverPlugin {
         return coflows.isOpen((int) words[1], (int) words[2])
             ? ticket(words)
             : new String[] {Failure.Reason.NOT_ADMITTED.code(), "the stage has no coflow"};
+      case STANDING:
+        return standingTicket(words);
+      case ENCRYPTS:
+        someHostEncrypts |= (boolean) words[1];
+        return someHostEncrypts;
       case IN_USE:
         for (int[] attempt : (int[][]) words[1]) {
           coflows.inUse(attempt[0], attempt[1]);
@@ -227,9 +261,20 @@ final class Driver implements DriverPlugin {
 
   private String[] ticket(Object[] words) {
     try {
-      Origin origin = new Origin((String[]) words[3]);
+      Origin origin = whole((int) words[1], new Origin((String[]) words[3]));
       Ticket ticket = coflows.ticket((int) words[1], (int) words[2], origin, (String) words[4]);
       return new String[] {TICKET, ticket.text, ticket.standingText};
+    } catch (Failure failure) {
+      return new String[] {failure.reason.code(), failure.getMessage()};
+    }
+  }
+
+  private String[] standingTicket(Object[] words) {
+    try {
+      String standing = tenants.named(whole((int) words[1], new Origin((String[]) words[3])).tenant).standingTicket;
+      return standing == null
+          ? new String[] {Failure.Reason.NO_COORDINATOR.code(), "the tenant has no standing ticket yet"}
+          : new String[] {TICKET, standing, standing};
     } catch (Failure failure) {
       return new String[] {failure.reason.code(), failure.getMessage()};
     }

@@ -1,5 +1,6 @@
 package io.shufflefair.spark;
 
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 
 /**
@@ -29,6 +30,14 @@ final class Origin {
           first(property, "spark.sql.execution.id"),
           first(property, Settings.URGENCY)
         });
+  }
+
+  /** Returns this origin, with another's words wherever it does not say. */
+  Origin or(Origin other) {
+    String[] words = words();
+    String[] others = other.words();
+    Arrays.setAll(words, i -> words[i].isEmpty() ? others[i] : words[i]);
+    return new Origin(words);
   }
 
   /** Returns what the constructor takes, for a message to the driver. */

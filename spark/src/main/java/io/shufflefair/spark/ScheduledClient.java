@@ -69,6 +69,7 @@ final class ScheduledClient extends BlockStoreClient {
     private final String executorId;
     private final DownloadFileManager files;
     private volatile long connectedAt = Long.MIN_VALUE;
+    private volatile boolean isStanding;
 
     Route(TaskContext task, String host, int port, String executorId, DownloadFileManager files) {
       this.task = task;
@@ -86,8 +87,7 @@ final class ScheduledClient extends BlockStoreClient {
         return;
       }
       stage.fetching(task);
-      stage
-          .ticket()
+      (isStanding ? stage.standingTicket() : stage.ticket())
           .whenComplete(
               (ticket, failure) -> {
                 if (failure != null) {
@@ -117,6 +117,16 @@ final class ScheduledClient extends BlockStoreClient {
     @Override
     public long ticketlessMs() {
       return stage == null ? 0 : stage.ticketlessMs();
+    }
+
+    @Override
+    public boolean mayGoDirect() {
+      return executor.mayFetchDirect();
+    }
+
+    @Override
+    public void useStandingCoflow() {
+      isStanding = true;
     }
 
     @Override

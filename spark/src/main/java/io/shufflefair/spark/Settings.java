@@ -33,12 +33,16 @@ final class Settings {
   final WhenUnavailable whenUnavailable;
   final long maxWaitMs;
   final boolean awaitsAdmission; // however long that takes
+  final boolean sparkEncrypts; // its own connections
 
   Settings(SparkConf conf) {
     // The environment comes first because it can differ from host to host.
     String fromHost = System.getenv("SHUFFLEFAIR_TUNNEL_API");
     agent = fromHost != null ? fromHost : conf.get(AGENT, "127.0.0.1:7404");
     awaitsAdmission = true;
+    sparkEncrypts =
+        conf.getBoolean("spark.authenticate", false) && conf.getBoolean("spark.network.crypto.enabled", false)
+            || conf.getBoolean("spark.ssl.rpc.enabled", false) && !org.apache.spark.package$.MODULE$.SPARK_VERSION().startsWith("3.");
     maxWaitMs = conf.getTimeAsMs(MAX_WAIT, "10min");
     // "direct" lets queries go on past a dead agent: they took 0.41 to 0.47 s. It is off because
     // those bytes pass no gate, and so are outside the promise on port capacity. Turn it on where a
@@ -63,6 +67,7 @@ final class Settings {
     agent = usual.agent;
     maxWaitMs = usual.maxWaitMs;
     awaitsAdmission = false;
+    sparkEncrypts = usual.sparkEncrypts;
     whenUnavailable = WhenUnavailable.DIRECT;
   }
 

@@ -132,6 +132,11 @@ class CoflowsTest {
       refusals.put(names.get((int) id - 1), Reason.CANCELLED);
       cancelled.add(names.get((int) id - 1));
     }
+
+    @Override
+    void cancel(String name, String reason) {
+      cancelled.add(name);
+    }
   }
 
   @BeforeEach
@@ -298,6 +303,20 @@ class CoflowsTest {
     ticket(3, 0, null);
     coflows.endAll();
     assertEquals("spark/my-app/7/stage-3.0", registry.cancelled.take());
+  }
+
+  /** ZE8. */
+  @Test
+  void aQueuedCoflowLeavesWithItsFailedStageOrItsApplication() throws Exception {
+    for (int stage = 3; stage <= 5; stage++) {
+      registry.refusals.put("spark/my-app/7/stage-" + stage + ".0", Reason.NOT_ADMITTED);
+      coflows.expect(stage, 0, ANYONE);
+    }
+    coflows.failed(3, 0);
+    assertEquals("spark/my-app/7/stage-3.0", registry.cancelled.take());
+    coflows.succeeded(4, 0);
+    coflows.endAll();
+    assertEquals(new HashSet<>(Arrays.asList("spark/my-app/7/stage-4.0", "spark/my-app/7/stage-5.0")), new HashSet<>(registry.cancelled));
   }
 
   @Test

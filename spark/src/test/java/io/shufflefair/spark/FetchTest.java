@@ -33,6 +33,8 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
   private boolean gone;
   private boolean abandoned;
   private long ticketlessMs;
+  private boolean encrypts;
+  private boolean standing;
 
   @Test
   void reissuesOnlyWhatIsMissingAndDeliversEachBlockOnce() {
@@ -127,6 +129,50 @@ class FetchTest implements Fetch.Route, BlockFetchingListener {
       }
       assertEquals(2, (now + alreadyMs) / 1_000);
     }
+  }
+
+  /** K220. */
+  @Test
+  void aBroadcastThatMustBeEncryptedTakesTheStandingCoflow() {
+    encrypts = true;
+    new Fetch(this, new Settings(new SparkConf()).goingDirect(), metrics, new String[] {"a"}, this).start();
+    while (!standing && now < 3_600_000) {
+      breakTunnel(Reason.NOT_ADMITTED);
+    }
+    assertEquals(2, now / 1_000);
+    tunnel.onBlockFetchSuccess("a", null);
+    assertHeard("a");
+    assertNull(askedDirectly);
+  }
+
+  @Test
+  void nothingThatMustBeEncryptedGoesDirect() {
+    encrypts = true;
+    start("direct");
+    breakTunnel(Reason.AGENT_DOWN);
+    assertNull(cancelled);
+    breakTunnel(Reason.PORT_NOT_ALLOWED);
+    assertTrue(cancelled.contains("encrypt_payload"), cancelled);
+    assertNull(askedDirectly);
+  }
+
+  /** ZE5. Spark starts a new fetch for each of its retries. */
+  @Test
+  void fetchesNothingForATaskThatHasEnded() {
+    abandoned = true;
+    start("wait");
+    assertNull(asked);
+    assertHeard("a:Failure b:Failure c:Failure");
+  }
+
+  @Override
+  public boolean mayGoDirect() {
+    return !encrypts;
+  }
+
+  @Override
+  public void useStandingCoflow() {
+    standing = true;
   }
 
   @Override

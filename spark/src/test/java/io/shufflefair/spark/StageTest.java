@@ -16,4 +16,16 @@ class StageTest {
     assertTrue(stage.usesItsCoflow(Clock.ms() + TimeUnit.MINUTES.toMillis(1)));
     assertFalse(stage.usesItsCoflow(Clock.ms() + TimeUnit.MINUTES.toMillis(8)));
   }
+
+  /** ZE10. */
+  @Test
+  void aBlockThatArrivesIsAUse() throws InterruptedException {
+    Stage stage = new Stage(new Executor(), TaskContext$.MODULE$.empty());
+    stage.fetching(TaskContext$.MODULE$.empty());
+    long lapsesBy = Clock.ms() + Coflows.IDLE_MS / 2;
+    assertFalse(stage.usesItsCoflow(lapsesBy));
+    Thread.sleep(5);
+    stage.blockArrived();
+    assertTrue(stage.usesItsCoflow(lapsesBy));
+  }
 }
