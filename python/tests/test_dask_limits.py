@@ -7,6 +7,7 @@ from unittest import mock
 
 from shufflefair import Error
 from shufflefair.dask import _scheduler, _tunnel, _worker
+from shufflefair.dask._room import Room
 
 
 class Limits(unittest.IsolatedAsyncioTestCase):
@@ -55,7 +56,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         earlier = await asyncio.gather(coflows._ticket(**run), coflows._ticket(**run))
         token = "good"
         for ticket in sorted(earlier, key=coflows._runs["second"].standing_ticket.__eq__):
-            pool = _worker.Pool(worker, mock.Mock(), run, in_place=False)
+            pool = _worker.Pool(worker, mock.Mock(), Room(8), run, in_place=False)
             pool._ticket = ticket
             with mock.patch.object(_worker, "Tunnel", tunnel):
                 self.assertIn(await pool.connect("tcp://h1:7100"), pool._tunnels)
@@ -143,7 +144,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         worker = mock.Mock()
         worker.scheduler.shufflefair_ticket = lambda refused=False: run.ticket(lambda: False, refused)
         with mock.patch.object(_worker, "Tunnel", tunnel), self.assertRaises(Error):
-            await _worker.Pool(worker, mock.Mock(), {}, in_place=False).connect("tcp://h1:7100")
+            await _worker.Pool(worker, mock.Mock(), Room(8), {}, in_place=False).connect("tcp://h1:7100")
         await run.end("released")
         return tried
 
@@ -178,7 +179,7 @@ class Limits(unittest.IsolatedAsyncioTestCase):
     @mock.patch.object(_worker, "IDLE_SECONDS", 0.05, create=True)
     async def test_only_an_idle_tunnel_gives_its_place_up(self):
         """QC10."""
-        pool, closed = _worker.Pool(mock.Mock(), mock.Mock(), {}, in_place=False), asyncio.Event()
+        pool, closed = _worker.Pool(mock.Mock(), mock.Mock(), Room(8), {}, in_place=False), asyncio.Event()
         comm = mock.Mock(closed=closed.is_set, abort=closed.set)
         pool._tunnels[comm] = mock.Mock()
         pool.reuse("peer", comm)
@@ -187,6 +188,109 @@ class Limits(unittest.IsolatedAsyncioTestCase):
         self.assertFalse(closed.is_set())
         pool.reuse("peer", comm)
         await asyncio.wait_for(closed.wait(), 30)
+
+    def pools(self, count, room, ticket):
+        """Returns runs of one worker whose connections in place open at once, and the set of those that are open."""
+        opened = set()
+
+        async def in_place(address):
+            comm = mock.Mock(closed=lambda: comm not in opened, abort=lambda: opened.discard(comm))
+            opened.add(comm)
+            return comm
+
+        worker = mock.Mock(scheduler=mock.Mock(shufflefair_ticket=ticket))
+        pools = [_worker.Pool(worker, mock.Mock(), room, {"shuffle_id": f"s{i}", "run_id": 1}, in_place=True) for i in range(count)]
+        for pool in pools:
+            pool._in_place = in_place
+        return pools, opened
+
+    @mock.patch.object(_worker, "IDLE_SECONDS", 3600)
+    async def test_all_runs_share_one_bound_and_idle_connections_give_way(self):
+        """ZE2."""
+        pools, opened = self.pools(100, Room(8), mock.AsyncMock(return_value="own"))
+        most = 0
+
+        async def send(pool, peer):
+            nonlocal most
+            comm = await pool.connect(peer)
+            most = max(most, len(opened))
+            await asyncio.sleep(0)
+            self.assertFalse(comm.closed())
+            pool.reuse(peer, comm)
+
+        for _ in range(2):
+            await asyncio.wait_for(asyncio.gather(*(send(pool, f"h{peer}") for pool in pools for peer in range(4))), 60)
+        self.assertEqual(most, 8)
+
+    @mock.patch.object(_worker, "IDLE_SECONDS", 0.05)
+    async def test_an_idle_claim_gives_its_place_up(self):
+        """ZE1."""
+        (pool,), opened = self.pools(1, Room(8), mock.AsyncMock(return_value="own"))
+        pool.reuse("peer", await pool.connect("peer"))
+        await asyncio.sleep(0.1)
+        self.assertFalse(opened)
+
+    async def test_runs_that_wait_for_admission_hold_few_of_dasks_connections(self):
+        """ZE6."""
+        admitted, asking, most = False, 0, 0
+
+        def agent(path, body):
+            if not admitted:
+                raise Error("not_admitted", "the tenant has one place")
+            return {"id": 1, "ticket": "own"}
+
+        scheduler = mock.MagicMock(id="scheduler")
+        scheduler.plugins["shuffle"].active_shuffles.get().run_id = 1
+        coflows = _scheduler.Coflows(scheduler)
+        coflows._client = mock.Mock(_call_once=agent)
+
+        async def ticket(**question):
+            nonlocal asking, most
+            asking += 1
+            most = max(most, asking)
+            try:
+                return await coflows._ticket_if_ready(**question)
+            finally:
+                asking -= 1
+
+        pools, opened = self.pools(50, Room(512), ticket)
+        sends = asyncio.gather(*(pool.connect(f"h{peer}") for pool in pools for peer in range(8)))
+        while len(coflows._runs) < 50:
+            await asyncio.sleep(0.01)
+        admitted = True
+        await asyncio.wait_for(sends, 60)
+        self.assertEqual((len(opened), most), (400, 16))
+
+    async def test_a_queued_coflow_leaves_with_its_scheduler(self):
+        """ZE8."""
+        calls = []
+
+        def agent(path, body):
+            calls.append((path, body.get("name")))
+            if path != "/v1/cancel":
+                raise Error("not_admitted", "the tenant has one place")
+
+        run = _scheduler.Run(mock.Mock(_call_once=agent), 1, "name", "", "normal")
+        while not calls:
+            await asyncio.sleep(0.01)
+        await asyncio.wait_for(run.end("stopped with its scheduler"), 30)
+        self.assertEqual(calls[-1], ("/v1/cancel", "name"))
+
+    async def test_a_run_that_closes_does_not_wait_for_a_dead_peer(self):
+        """YE2."""
+        (pool,), _ = self.pools(1, Room(1), mock.AsyncMock(return_value="own"))
+        dialling = asyncio.Event()
+
+        async def dial(address):
+            dialling.set()
+            await asyncio.Future()
+
+        pool._in_place = dial
+        send = asyncio.ensure_future(pool.connect("dead"))
+        await dialling.wait()
+        await asyncio.wait_for(pool.closing_after(lambda: asyncio.wait([send]), abandon=True)(), 30)
+        self.assertRegex(str(send.exception()), "is over")
+        await asyncio.wait_for(pool._room.enter(), 30)
 
 
 if __name__ == "__main__":

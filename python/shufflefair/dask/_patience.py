@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from .._agent import TRANSIENT, Error
@@ -16,13 +17,22 @@ PASSING = TRANSIENT | {"peer_down", "peer_unreachable"}
 # A shuffle waits this many seconds for an agent or for admission. It then fails.
 PATIENCE = 600.0
 
+# A call can block for seconds, so none takes a thread of the loop's own pool, which Dask needs. In an outage the endings pile
+# up, and must not hold up the calls that a running shuffle waits for.
+THREADS = ThreadPoolExecutor(32, thread_name_prefix="shufflefair")
+ENDING_THREADS = ThreadPoolExecutor(16, thread_name_prefix="shufflefair-ending")
 
-async def patiently(attempt: Callable[[], T], patience: float = PATIENCE) -> T:
+
+def off_the_loop(call: Callable[[], T], threads: ThreadPoolExecutor = THREADS) -> asyncio.Future[T]:
+    return asyncio.get_running_loop().run_in_executor(threads, call)
+
+
+async def patiently(attempt: Callable[[], T], patience: float = PATIENCE, threads: ThreadPoolExecutor = THREADS) -> T:
     """Repeats a blocking call off the event loop, for as long as its failure may pass."""
     deadline, pause = time.monotonic() + patience, 0.01
     while True:
         try:
-            return await asyncio.to_thread(attempt)
+            return await off_the_loop(attempt, threads)
         except Error as error:
             if error.code not in PASSING or time.monotonic() > deadline:
                 raise

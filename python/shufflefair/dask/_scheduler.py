@@ -9,6 +9,7 @@ import itertools
 import os
 import time
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
@@ -17,7 +18,14 @@ from distributed.shuffle._core import barrier_key, id_from_key
 
 from .._agent import RESTART_PATIENCE, Error
 from .._coflow import Client
-from ._patience import PATIENCE, logger, patiently
+from ._patience import (
+    ENDING_THREADS,
+    PATIENCE,
+    THREADS,
+    logger,
+    off_the_loop,
+    patiently,
+)
 from ._worker import Senders
 
 # A shuffle may pause for as long as its inputs take to compute. So its scheduler keeps its coflow alive, and only a dead
@@ -33,6 +41,8 @@ TOKEN_PATIENCE = 15
 SEAL_PATIENCE = 2.0
 # A queued shuffle waits this many seconds for a place that another of its scheduler's may hold.
 SIBLING_PATIENCE = 5.0
+# A worker's question about a ticket holds a connection at both ends, so it is answered after so many seconds at the latest.
+ANSWER_PATIENCE = 0.1
 
 
 class Run:
@@ -44,9 +54,9 @@ class Run:
         self._name = name
         self._later_names = (f"{name}+{n}" for n in itertools.count(1))
         self._registration = {"job": job, "urgency": urgency, "idle_ms": IDLE_MS, "provisional": True}
+        self._ending: asyncio.Future[Error | None] | None = None
         self._admission = self._register()
         self.standing_ticket: str | None = None  # The run goes on under this, and has given its own coflow up.
-        self._ending: asyncio.Future[Error | None] | None = None
         self.dropped: asyncio.Future[Any] = asyncio.Future()  # It is done once Dask has no more use for this run.
         self._state = "active"  # The first ending that was heard, since the coordinators soon forget it.
         self._reason = ""
@@ -60,18 +70,25 @@ class Run:
         deadline = time.monotonic() + PATIENCE
         while True:
             try:
-                return await self._call(f"/v1/register?entrances=any&kept_alive_ms={KEPT_ALIVE_MS}", {**self._registration, "name": self._name})
+                return await self._repeat(functools.partial(self._register_once, {**self._registration, "name": self._name}))
             except Error as error:
                 if error.code != "coflow_closed" or self._ending or time.monotonic() > deadline:
                     raise
             self._name = next(self._later_names)
+
+    def _register_once(self, registration: dict[str, Any]) -> dict[str, Any]:
+        """A run that has ended stops asking, and its cancel then follows its last registration."""
+        if self._ending:
+            raise Error("cancelled", f"the run of coflow {self._name} has ended")
+        return self._client._call_once(f"/v1/register?entrances=any&kept_alive_ms={KEPT_ALIVE_MS}", registration)
 
     async def _keep_alive(self) -> None:
         while True:
             await asyncio.sleep(KEEP_ALIVE_SECONDS)
             if self.holds_a_place:
                 with contextlib.suppress(Error, OSError):
-                    await self._note_state(asyncio.to_thread(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]}))
+                    call = functools.partial(self._client._call_once, "/v1/wait?keep_alive=true", {"id": self._admission.result()["id"]})
+                    await self._note_state(off_the_loop(call))
 
     async def _note_state(self, answer: Awaitable[dict[str, Any]]) -> None:
         """No clock tells a cancelled coflow from one that has timed out, so one that is forgotten stops its shuffle."""
@@ -86,15 +103,18 @@ class Run:
             self._state, self._reason = state, reason
 
     async def _call(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
-        attempt = functools.partial(self._client._call_once, path, body)
+        threads = ENDING_THREADS if path in ("/v1/seal", "/v1/cancel") else THREADS
+        return await self._repeat(functools.partial(self._client._call_once, path, body), threads)
+
+    async def _repeat(self, attempt: Callable[[], dict[str, Any]], threads: ThreadPoolExecutor = THREADS) -> dict[str, Any]:
         for _ in range(TOKEN_PATIENCE):
             try:
-                return await patiently(attempt)
+                return await patiently(attempt, threads=threads)
             except (Error, OSError) as error:
                 if isinstance(error, Error) and error.code != "bad_token":
                     raise
             await asyncio.sleep(1)
-        return await patiently(attempt)
+        return await patiently(attempt, threads=threads)
 
     @property
     def holds_a_place(self) -> bool:
@@ -161,6 +181,7 @@ class Coflows(SchedulerPlugin):
         self._scheduler = scheduler
         self._runs: dict[str, Run] = {}  # by the shuffle's ID
         self._endings: set[asyncio.Future[Error | None]] = set()
+        self._questions: dict[tuple[str, int, bool], asyncio.Future[str | None]] = {}  # by the arguments of `_ticket`
         self._job = os.environ.get("SHUFFLEFAIR_JOB", "")
         self._numbers: dict[str, int] = {}  # by the shuffle's ID
         if len(self._job.encode()) > 200 or not self._job.isprintable():
@@ -173,9 +194,22 @@ class Coflows(SchedulerPlugin):
         """Stops the scheduler for a missing agent or a wrong token, and has the agent fetch a quota."""
         self._client = Client()
         await patiently(functools.partial(self._client._call_once, "/v1/hello", {}), RESTART_PATIENCE)
-        scheduler.handlers["shufflefair_ticket"] = self._ticket
+        scheduler.handlers["shufflefair_ticket"] = self._ticket_if_ready
         scheduler.handlers["shuffle_barrier"] = self._barrier
         await scheduler.register_worker_plugin(None, dumps(Senders()), name="shufflefair", idempotent=False)
+
+    async def _ticket_if_ready(self, shuffle_id: str, run_id: int, refused: bool = False) -> str | None:
+        """Is like `_ticket`, but returns an empty text while that waits. All workers share the wait."""
+        key = shuffle_id, run_id, refused
+        if key not in self._questions:
+            self._questions[key] = asyncio.ensure_future(self._ticket(*key))
+        question = self._questions[key]
+        await asyncio.wait([question], timeout=ANSWER_PATIENCE)
+        if not question.done():
+            return ""
+        if self._questions.get(key) is question:
+            del self._questions[key]
+        return None if question.cancelled() else question.result()
 
     async def _ticket(self, shuffle_id: str, run_id: int, refused: bool = False) -> str | None:
         """Returns None if that run is over."""
@@ -214,6 +248,9 @@ class Coflows(SchedulerPlugin):
     def _end(self, shuffle_id: str, outcome: str) -> None:
         if run := self._runs.pop(shuffle_id, None):
             run.dropped.set_result(None)
+            for refused in False, True:
+                if question := self._questions.pop((shuffle_id, run.id, refused), None):
+                    question.cancel()
             ending = run.end(outcome)
             self._endings.add(ending)
             ending.add_done_callback(self._endings.discard)

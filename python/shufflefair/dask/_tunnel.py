@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 from typing import Any
 
 from distributed.comm import Comm, parse_address, unparse_host_port
@@ -11,7 +12,7 @@ from distributed.comm.registry import get_backend
 from distributed.core import ConnectionPool
 
 from .._agent import ACCEPT_TIMEOUT, Agent, Error
-from ._patience import PATIENCE
+from ._patience import ENDING_THREADS, PATIENCE, off_the_loop
 
 
 class Tunnel:
@@ -27,14 +28,14 @@ class Tunnel:
     async def dial(self, peer: str, stock: ConnectionPool) -> Comm:
         """Tries only once. Dask's own `connect` would go on trying a port that has closed, and take whatever answers there."""
         with contextlib.ExitStack() as undo:
-            undo.callback(asyncio.get_running_loop().run_in_executor, None, self._events.close)  # A thread may still read them.
+            undo.callback(off_the_loop, self._events.close, ENDING_THREADS)  # A thread may still read them.
             connector = get_backend(parse_address(peer)[0]).get_connector()
             try:
                 comm = await asyncio.wait_for(connector.connect(self._entrance, deserialize=stock.deserialize, **stock.connection_args), PATIENCE)
             except ValueError as error:  # Tornado raises this if the connection has closed just before TLS starts.
                 raise ConnectionResetError(f"the tunnel to {peer} broke: {error}") from error
             undo.callback(comm.abort)
-            await asyncio.to_thread(self._await_acceptance, parse_address(comm.local_address)[1], peer)
+            await off_the_loop(functools.partial(self._await_acceptance, parse_address(comm.local_address)[1], peer))
             comm.local_info = comm.handshake_info()
             await comm.write(comm.local_info)
             comm.remote_info = await comm.read()

@@ -13,14 +13,15 @@ from distributed.core import PooledRPCCall
 from distributed.shuffle._exceptions import ShuffleClosedError
 
 from .._agent import RESTART_PATIENCE, Agent, Error
-from ._patience import patiently
+from ._patience import ENDING_THREADS, off_the_loop, patiently
 from ._receipts import answer_only_what_is_stored
+from ._room import Room, most_connections
 from ._tunnel import Tunnel
 
-# A run keeps this many unused connections, and closes the oldest.
-MAX_IDLE = 256
-# An unused tunnel is closed after so many seconds. Another worker may be waiting for its place among the host's `max_tunnels`.
+# An unused connection is closed after so many seconds. Another worker may be waiting for its place among the host's claims or tunnels.
 IDLE_SECONDS = 2.0
+# The pause between two questions about a ticket doubles up to so many seconds.
+LONGEST_PAUSE = 1.0
 
 
 class Senders(WorkerPlugin):
@@ -35,13 +36,14 @@ class Senders(WorkerPlugin):
         in_place = hello["in_place"]["enabled"] and not hello["encrypt_payload"]
         runs = worker.plugins["shuffle"].shuffle_runs
         refresh = runs._refresh
+        room = Room(most_connections())
 
         async def refresh_and_schedule(*args: Any, **which: Any) -> Any:
             run = await refresh(*args, **which)
             if run.rpc is worker.rpc:
-                run.rpc = pool = Pool(worker, agent, {"shuffle_id": run.id, "run_id": run.run_id}, in_place)
+                run.rpc = pool = Pool(worker, agent, room, {"shuffle_id": run.id, "run_id": run.run_id}, in_place)
                 run.inputs_done = pool.closing_after(run.inputs_done)
-                run.close = pool.closing_after(run.close)
+                run.close = pool.closing_after(run.close, abandon=True)
                 answer_only_what_is_stored(run)
             return run
 
@@ -56,15 +58,18 @@ async def _stop(worker: Worker, reason: str) -> None:
 class Pool:
     """Stands in for the worker's ConnectionPool in one run."""
 
-    def __init__(self, worker: Worker, agent: Agent, run: dict[str, Any], in_place: bool) -> None:
+    def __init__(self, worker: Worker, agent: Agent, room: Room, run: dict[str, Any], in_place: bool) -> None:
         self._worker = worker
         self._agent = agent
+        self._room = room
         self._run = run
         self._may_claim = in_place
         self._ticket: str | None = None
         self._idle: dict[Comm, str] = {}  # with its peer's address, the oldest first
         self._tunnels: dict[Comm, Tunnel] = {}
-        self._expiries: dict[Comm, asyncio.TimerHandle] = {}  # of the idle tunnels
+        self._expiries: dict[Comm, asyncio.TimerHandle] = {}  # of the idle ones
+        self._asking = asyncio.Lock()  # One send asks for the ticket, and the others wait for that one.
+        self._opening: set[asyncio.Future[Comm]] = set()
         self._not_in_place: set[str] = set()
         self._closed = False
 
@@ -78,18 +83,61 @@ class Pool:
             if not comm.closed():
                 return comm
             self._discard(comm)
-        self._ticket = self._ticket or await self._worker.scheduler.shufflefair_ticket(**self._run)
+        opening = asyncio.ensure_future(self._open_with_a_good_ticket(address))
+        self._opening.add(opening)
         try:
-            return await self._open(address)
+            await asyncio.wait([opening])
+        except asyncio.CancelledError:
+            if not opening.cancel() and not opening.cancelled() and not opening.exception():
+                self._discard(opening.result())
+            raise
+        finally:
+            self._opening.remove(opening)
+        if opening.cancelled():
+            raise self._over()
+        return opening.result()
+
+    def _over(self) -> ShuffleClosedError:
+        return ShuffleClosedError(f"shuffle {self._run['shuffle_id']} is over")
+
+    async def _open_with_a_good_ticket(self, address: str) -> Comm:
+        tried = await self._ticket_other_than(None)
+        try:
+            return await self._open_in_the_room(address)
         except Error as error:
             if error.code not in ("bad_token", "coflow_closed"):  # A standing ticket ends with its token, and another with its coflow.
                 raise
-        self._ticket = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=True)
-        return await self._open(address)
+        await self._ticket_other_than(tried)
+        return await self._open_in_the_room(address)
+
+    async def _ticket_other_than(self, refused: str | None) -> str:
+        """The scheduler may give the refused one again, if its coflow was cancelled."""
+        async with self._asking:
+            if self._ticket == refused:
+                self._ticket = await self._ask_for_ticket(refused is not None)
+            if self._ticket is None:
+                raise self._over()
+            return self._ticket
+
+    async def _ask_for_ticket(self, refused: bool) -> str | None:
+        pause = 0.01
+        while True:
+            async with self._room.questions:
+                ticket: str | None = await self._worker.scheduler.shufflefair_ticket(**self._run, refused=refused)
+            if ticket != "":
+                return ticket
+            await asyncio.sleep(pause)
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+    async def _open_in_the_room(self, address: str) -> Comm:
+        await self._room.enter()
+        try:
+            return await self._open(address)
+        except BaseException:
+            self._room.leave()
+            raise
 
     async def _open(self, address: str) -> Comm:
-        if self._ticket is None:
-            raise ShuffleClosedError(f"shuffle {self._run['shuffle_id']} is over")
         if self._may_claim and address not in self._not_in_place:
             try:
                 return await self._in_place(address)
@@ -139,13 +187,12 @@ class Pool:
             self._discard(comm)
             return
         self._idle[comm] = address
-        if comm in self._tunnels:
-            self._expiries[comm] = asyncio.get_running_loop().call_later(IDLE_SECONDS, self._discard, comm)
-        if len(self._idle) > MAX_IDLE:
-            self._discard(next(iter(self._idle)))
+        self._expiries[comm] = asyncio.get_running_loop().call_later(IDLE_SECONDS, self._discard, comm)
+        self._room.rest(comm, functools.partial(self._discard, comm))
 
     def _take(self, comm: Comm) -> None:
         self._idle.pop(comm, None)
+        self._room.wake(comm)
         if expiry := self._expiries.pop(comm, None):
             expiry.cancel()
 
@@ -153,13 +200,20 @@ class Pool:
         """Closes a connection that is not in use, so each of its requests has been answered or has failed."""
         self._take(comm)
         comm.abort()
-        if tunnel := self._tunnels.pop(comm, None):
-            asyncio.get_running_loop().run_in_executor(None, tunnel.await_end)
+        if tunnel := self._tunnels.pop(comm, None):  # It has a file until then.
+            off_the_loop(tunnel.await_end, ENDING_THREADS).add_done_callback(lambda _: self._room.leave())
+        else:
+            self._room.leave()
 
-    def closing_after(self, step: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
-        """Connections that outlast their coflow hold places on their hosts, and the run lives on until its output has been read."""
+    def closing_after(self, step: Callable[[], Awaitable[None]], abandon: bool = False) -> Callable[[], Awaitable[None]]:
+        """Connections that outlast their coflow hold places on their hosts, and the run lives on until its output has been read.
+
+        With `abandon`, the step does not wait for those that are being opened, as to a worker that has died.
+        """
 
         async def step_and_close() -> None:
+            for opening in self._opening if abandon else ():
+                opening.cancel()
             try:
                 await step()
             finally:
