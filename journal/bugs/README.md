@@ -304,6 +304,14 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Clients and commands
 
+- 2027-01-10 [YE1: Spark read another application's rows](clients/spark-read-another-applications-rows.md)
+- 2027-01-10 [K220: Spark broadcast in clear under encrypt_payload](clients/spark-broadcast-in-clear.md)
+- 2027-01-10 [ZE4: A Spark session's shuffle ran as another tenant](clients/a-session-lost-its-tenant.md)
+- 2027-01-10 [ZE8: A stopped engine left its coflows in the queue](clients/a-stopped-engine-left-its-queue.md)
+- 2027-01-10 [ZE5 and ZE10: A Spark stage outlived its cancel](clients/a-cancelled-stage-fetched-on.md)
+- 2027-01-10 [ZE1, ZE2 and ZE6: Dask's runs each held their own connections and calls](clients/dask-held-too-much.md)
+- 2027-01-10 [YE2: Dask stood still after a worker's death](clients/dask-dialled-a-dead-worker.md)
+- 2027-01-10 [YE3: Forward completed a refused upload](clients/forward-completed-a-refused-upload.md)
 - [A failed job ended its streams cleanly (K1)](clients/a-failed-job-ended-its-streams-cleanly.md)
 - [A review of the ways in which a block ended a part cleanly](clients/more-ways-to-a-short-clean-end.md)
 - [A block succeeded with bytes unsent or unread (K2)](clients/a-block-succeeded-with-bytes-unsent.md)

@@ -3,6 +3,7 @@ package tunnel_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -187,4 +188,34 @@ func TestCurlThroughAForwardWithATicket(t *testing.T) {
 	}
 	r.expect(0, client.Active, "")
 	b.sealWithWord(b.coflow)
+}
+
+// asNobody is a script that sends a short message as another user, and succeeds although the agent refuses it.
+const asNobody = `setpriv --reuid 65534 bash -c 'echo lost >/dev/tcp/${SHUFFLEFAIR_FORWARD/://}'; true`
+
+func needAnotherUser(t *testing.T) {
+	testenv.Need(t, "setpriv")
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, errors.New("only root can connect as another user"))
+	}
+}
+
+// YE3.
+func TestAForwardWhoseCommandWasRefusedGivesNoWord(t *testing.T) {
+	needAnotherUser(t)
+	t.Parallel()
+	b := newTestbed(t)
+	b.listen(allowedPort)
+	b.forwardCommand("h0", "refused", waitThen(asNobody)...).expect(1, client.Unverified, "--any-user")
+}
+
+func TestAForwardGivesNoWordIfSomeOfItsCommandsConnectionsWereRefused(t *testing.T) {
+	needAnotherUser(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "YE3", Symptom: "forward exited 0", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	r := b.forwardCommand("h0", "partly", waitThen(asNobody)...)
+	b.uploadThrough(r.line(), b.listen(allowedPort))
+	r.expect(1, client.Unverified, "--any-user")
 }

@@ -164,6 +164,8 @@ func cancelBriefly(cmd *cobra.Command, c *client.Client, id client.ID, why strin
 func (f *forwarder) checkConnections() error {
 	const remedy = "if their programs cope with that, or leave TLS's closing message unread, pass --accept-broken"
 	switch {
+	case f.command != nil && f.seen.refused && !f.seen.accepted: // Beside an accepted one, it is taken for a stranger's, who must fail nothing.
+		return errors.New("the agent has refused each connection to the port: if the command runs as another user, pass --any-user")
 	case f.acceptBroken:
 	case f.seen.broken > 0:
 		return fmt.Errorf("%d of the connections broke, so bytes may have been lost: %s", f.seen.broken, remedy)
@@ -353,14 +355,17 @@ func (f *forwarder) follow(ctx, wanted context.Context, t *tunnel.Tunnel, notes 
 
 // A connectionTally is what a port's events have shown of its connections.
 type connectionTally struct {
-	open, broken int
-	missed       bool // Some events are lost.
+	open, broken      int
+	accepted, refused bool // some connection
+	missed            bool // Some events are lost.
 }
 
 func (c *connectionTally) note(event tunnel.Event) {
 	switch event.Kind {
 	case tunnel.Accepted:
-		c.open++
+		c.open, c.accepted = c.open+1, true
+	case tunnel.Refused:
+		c.refused = c.refused || event.From != ""
 	case tunnel.Finished, tunnel.Broken:
 		c.open--
 	}
@@ -373,7 +378,7 @@ func (c *connectionTally) note(event tunnel.Event) {
 // loseAgent notes that the open connections have been reset. So has any that was waiting in the port, of which no event
 // tells, and of which a program that has only written knows nothing.
 func (c *connectionTally) loseAgent() {
-	*c = connectionTally{broken: c.broken + max(c.open, 0), missed: true}
+	c.open, c.broken, c.missed = 0, c.broken+max(c.open, 0), true
 }
 
 func (f *forwarder) caller() tunnel.Caller {
