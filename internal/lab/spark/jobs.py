@@ -10,6 +10,7 @@ import sys
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from pyspark import StorageLevel, TaskContext
 from pyspark.sql import SparkSession
@@ -137,17 +138,24 @@ def as_session_through_an_rdd(rows: int, partitions: int) -> str:
     return str(spread.groupBy(spread.id % 1000).count().rdd.count())
 
 
+def block_manager() -> Any:
+    """Py4J would list all of SparkEnv's methods, and some of Spark 4.3's name classes that it does not ship."""
+    lang = context._jvm.java.lang
+    env, manager = (lang.Class.forName("org.apache.spark." + name) for name in ("SparkEnv", "storage.BlockManager"))
+    getter = lang.invoke.MethodHandles.publicLookup().findVirtual(env, "blockManager", lang.invoke.MethodType.methodType(manager))
+    return getter.invokeWithArguments([context._jsc.sc().env()])
+
+
 def fetch_from(port: int, _: int) -> str:
     """Has the driver fetch a block of the test's application from another driver on its host."""
-    service = context._jvm.org.apache.spark.SparkEnv.get().blockManager().blockTransferService()
+    service = block_manager().blockTransferService()
     return str(service.fetchBlockSync(service.hostName(), port, "driver", "test_shared", None).size())
 
 
 def store_a_block(*_: int) -> str:
-    blocks = context._jvm.org.apache.spark.SparkEnv.get().blockManager()
-    storage = context._jvm.org.apache.spark.storage
-    of_any_type = context._jvm.scala.reflect.ClassTag.Any()
-    blocks.putSingle(storage.TestBlockId("shared"), "its own rows", storage.StorageLevel.MEMORY_ONLY_SER(), False, of_any_type)
+    blocks = block_manager()
+    name, of_any_type = context._jvm.org.apache.spark.storage.TestBlockId("shared"), context._jsc.emptyRDD().classTag()
+    blocks.putSingle(name, "its own rows", context._getJavaStorageLevel(StorageLevel.MEMORY_ONLY), False, of_any_type)
     return str(blocks.blockTransferService().port())
 
 
