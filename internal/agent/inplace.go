@@ -105,6 +105,12 @@ func (l *Locked) Tenant(name string) (wire.TenantEntry, bool) {
 	return l.directory.Tenants[i], true
 }
 
+// KnowsTenants reports false until an agent with an empty disk has heard from the cluster.
+func (l *Locked) KnowsTenants() bool { return len(l.directory.Tenants) > 0 }
+
+// OwnerRules is Agent.OwnerRules.
+func (l *Locked) OwnerRules() []coflow.OwnerRule { return l.directory.Owners }
+
 // IsReleased reports whether the operator has released a host's unclaimed connections, or has removed the host.
 func (l *Locked) IsReleased(h coflow.Host) bool {
 	return l.directory.Host(h).Released || l.directory.IsRevoked(h)

@@ -878,6 +878,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW4: A coordinator's callers were external](counts/a-coordinators-callers-were-external.md)
 - 2027-01-10 [ZW20: A rerouted connection went unbilled](counts/a-rerouted-connection-went-unbilled.md)
 - 2027-01-10 [YR2: The bytes in a SYN to an external server were not billed](counts/the-bytes-in-a-syn-were-not-billed.md)
+- 2027-01-10 [ZK3, ZO25, ZW12: A guess at an owner was billed](counts/a-guess-at-an-owner-was-billed.md)
+- 2027-01-10 [ZW5: A removed cgroup lost its tenant](counts/a-removed-cgroup-lost-its-tenant.md)
+- 2027-01-10 [ZO2, ZW6: A user with two spellings had either tenant](counts/a-user-had-two-spellings.md)
+- 2027-01-10 [ZW7: A user who was made after the policy was never found](counts/a-later-user-was-never-found.md)
 
 ## Tests
 

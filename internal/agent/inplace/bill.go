@@ -26,6 +26,8 @@ type billing struct {
 	bookVersion  uint64            // as of the last commit
 	setupVersion wire.SetupVersion // likewise
 	external     []externalBill
+	unsettled    []unsettledBill
+	settleAt     coflow.Time
 }
 
 // A keptBook is the kernel's copy of the book of usage, and of the host's setup.
@@ -33,7 +35,8 @@ type keptBook struct {
 	Cluster string
 	Host    coflow.Host
 	usage.Kept
-	External []externalBill `json:",omitempty"`
+	External  []externalBill  `json:",omitempty"`
+	Unsettled []unsettledBill `json:",omitempty"`
 
 	// The kernel's floor has gone by this setup, and an agent with an old disk must not undo that.
 	Setup      host.Setup
@@ -44,15 +47,15 @@ type keptBook struct {
 func (c *connection) billOwn(n coflow.Bytes) {
 	n = c.settleFormerBill(n)
 	if n > 0 && c.interception != notIntercepted {
-		c.service.billing.add(c.payer(), n)
+		c.service.billFor(c.payer(), c.opener(), n)
 	}
 }
 
-func (c *connection) payer() coflow.Source {
+func (c *connection) payer() membership {
 	if cl := c.current(); cl != nil && cl.isUnclaimed() {
-		return cl.Source
+		return cl.membership
 	}
-	return c.inferMembership().Source
+	return c.inferMembership()
 }
 
 // billStanding takes bytes of a claim with a standing ticket, whose coflow has no count.
@@ -83,6 +86,7 @@ func (c *connection) commitCursor() {
 func (s *Service) commitBills() {
 	b, book := &s.billing, s.locked.Core().Book()
 	setup := s.locked.Core().Setup()
+	s.settleOwners()
 	if !b.hasNewBills && b.bookVersion == book.Version() && b.setupVersion == setup.Version {
 		return
 	}
@@ -91,7 +95,7 @@ func (s *Service) commitBills() {
 	}
 	clear(b.due)
 	b.hasNewBills, b.bookVersion, b.setupVersion = false, book.Version(), setup.Version
-	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep(), b.external, setup, s.node.Self.Capacity}) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(keptBook{s.node.Name, s.node.Self.Number, book.Keep(), b.external, b.unsettled, setup, s.node.Self.Capacity}) // Strings and numbers cannot fail.
 	s.kernel.CommitBills(text)
 	if s.external != nil {
 		s.external.settleBills()
@@ -105,7 +109,7 @@ func (s *Service) restoreBook() {
 	if json.Unmarshal(s.kernel.Book(), &kept) == nil && kept.Cluster == s.node.Name && kept.Host == s.node.Self.Number {
 		s.locked.Core().RestoreUsage(clock.Now(), kept.Kept)
 		s.locked.Core().Book().DoubtEarlierAgent(kept.DoubtsEarlier)
-		s.billing.external = kept.External
+		s.billing.external, s.billing.unsettled = kept.External, kept.Unsettled
 		if kept.Configured == s.node.Self.Capacity {
 			s.locked.Core().Learn(clock.Now(), kept.Setup)
 		}

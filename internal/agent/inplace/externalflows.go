@@ -43,7 +43,6 @@ type externalAccount struct {
 	granted  [2]coflow.Bytes // since the last review
 	owed     [2]coflow.Bytes // at the last review
 	activeAt coflow.Time
-	isKnown  bool // It has had a review. A new cgroup's tenant is found only after that, so the first bill waits.
 }
 
 // An externalBill is an account's number, and its total as of a commit.
@@ -75,8 +74,10 @@ func (x *externalFlows) membershipOf(a *external.Account) membership {
 	if a.Number == 0 {
 		return s.membershipOf(owner{Tenant: s.node.InPlace.DefaultTenant, Application: "too many users"}, externalPorts)
 	}
-	return s.membershipOf(s.owners.of(a.InPod, a.Local, a.Cgroup, a.User), externalPorts)
+	return s.membershipOf(s.ownerOf(openerOfAccount(a)), externalPorts)
 }
+
+func openerOfAccount(a *external.Account) opener { return openerOf(a.InPod, a.Local, a.Cgroup, a.User) }
 
 // collect comes before each step.
 func (x *externalFlows) collect() {
@@ -164,11 +165,8 @@ func (x *externalFlows) review() {
 			x.followOwner(a)
 			x.wake(a)
 		}
-		if a.isKnown {
-			x.bill(a, delivered)
-			a.SetCapped(a.Number == 0 || s.locked.Core().Kernel.HasCap(a.Source.Tenant))
-		}
-		a.isKnown = true
+		x.bill(a, delivered)
+		a.SetCapped(a.Number == 0 || a.IsGuess || s.locked.Core().Kernel.HasCap(a.Source.Tenant))
 		a.ForgetCrowds()
 		for side, granted := range a.granted {
 			a.forgive(coflow.Side(side))
@@ -206,7 +204,7 @@ func (a *externalAccount) forgive(side coflow.Side) {
 // followOwner takes an account's flows away if they are no longer its source's.
 func (x *externalFlows) followOwner(a *externalAccount) {
 	now := x.membershipOf(a.Account)
-	if x.service.owners.isUnknownPod(a.InPod, a.Local) && a.Source.Tenant != noTenant.Tenant { // Its pod has ended.
+	if now.IsGuess && !a.IsGuess {
 		now = a.membership
 	}
 	if f := a.flows[coflow.Egress]; now.Source != a.Source || now.Urgency != a.Urgency || f != nil && f.HasEnded() {
@@ -217,7 +215,7 @@ func (x *externalFlows) followOwner(a *externalAccount) {
 
 func (x *externalFlows) bill(a *externalAccount, delivered coflow.Bytes) {
 	if b := &x.service.billing; delivered > a.Billed() {
-		b.due[a.Source] += delivered - a.Billed()
+		x.service.billFor(a.membership, openerOfAccount(a.Account), delivered-a.Billed())
 		b.external, b.hasNewBills = append(b.external, externalBill{uint64(a.Number), uint64(delivered)}), true
 		x.service.stats.ExternalBytes += delivered - a.Billed()
 	}

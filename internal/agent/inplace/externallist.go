@@ -114,7 +114,6 @@ func (x *externalFlows) remove() error {
 		x.collect()
 		turns = x.kernel.Deal(nil, true)
 		x.review()
-		x.review() // The first bills no account that is new.
 	})
 	x.kernel.Serve(turns)
 	x.close()

@@ -266,10 +266,7 @@ func TestAReleasedHostNeedsNoAgentAndIsScheduledAgainAfterwards(t *testing.T) {
 }
 
 func TestACgroupGoesBeforeTheUser(t *testing.T) {
-	root := "/sys/fs/cgroup"
-	if _, err := os.Stat(root + "/unified"); err == nil {
-		root += "/unified"
-	}
+	root := cgroupRoot()
 	name := fmt.Sprint("/shufflefair-test-", os.Getpid())
 	o := intercepting(2)
 	intercept := o.Edit

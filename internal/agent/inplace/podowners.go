@@ -34,14 +34,10 @@ func ownerOfPod(pod kube.Pod, rules config.InPlace) owner {
 // goesByPod reports whether only Kubernetes can say whose the connection is. A pod chooses its Unix users itself.
 func (o *owners) goesByPod(inPod bool) bool { return inPod && o.rules.PodTenant != "" }
 
-// isOfUnknownPod holds for a pod that has just begun or ended, and for all while a new agent cannot reach Kubernetes.
-func (c *connection) isOfUnknownPod() bool {
-	return c.service.owners.isUnknownPod(c.Pod != nil, c.Local.Addr())
-}
-
-func (o *owners) isUnknownPod(inPod bool, local netip.Addr) bool {
-	_, known := o.pods[local]
-	return o.goesByPod(inPod) && !known
+// isUnknownPod holds for a pod that has just begun or ended, and for all while a new agent cannot reach Kubernetes.
+func (o *owners) isUnknownPod(who opener) bool {
+	_, known := o.pods[who.Pod]
+	return o.goesByPod(who.Pod.IsValid()) && !known
 }
 
 // followKubernetes keeps the owners of the node's pods up to date. While the API does not answer, the last ones stand.
@@ -54,7 +50,7 @@ func (s *Service) followKubernetes(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.agent.WithLock(func() {
 				if s.kubernetesFault == "" {
-					s.log.Warn("cannot read this node's pods, so new ones belong to the default tenant", "error", err)
+					s.log.Warn("cannot read this node's pods, so new ones are scheduled as the default tenant's", "error", err)
 				}
 				s.kubernetesFault = "the agent cannot read its node's pods: " + err.Error()
 			})
@@ -66,6 +62,7 @@ func (s *Service) followKubernetes(ctx context.Context) {
 }
 
 func (s *Service) takePods(pods map[netip.Addr]kube.Pod) {
-	found := maps.Clone(pods)
+	found := map[netip.Addr]kube.Pod{} // Only an agent that has never had a list has nil.
+	maps.Copy(found, pods)
 	s.agent.WithLock(func() { s.owners.pods, s.kubernetesFault = found, "" })
 }

@@ -90,8 +90,6 @@ type story struct {
 
 	// These are the only causes for which bytes may be in no bill, and then the ledger must say so.
 	judgeLostKernel, judgeLostDisk, leaderDied bool
-	// The judge has started with no leader. If it had yet to save the tenants, it bills unclaimed bytes to none.
-	judgeStartedAlone bool
 }
 
 func (s *story) step() {
@@ -138,7 +136,6 @@ func (s *story) rareStep(ctx context.Context) {
 		s.forgetKernel(host)
 		restart()
 		s.judgeLostKernel = s.judgeLostKernel || host == 0
-		s.judgeStartedAlone = s.judgeStartedAlone || host == 0 && s.mends[storysLeader] != nil
 		s.doubtClaims()
 		s.Log("lost the kernel of host", host)
 	}
@@ -233,7 +230,6 @@ func (s *story) failOrMend() {
 			return
 		}
 	}
-	s.judgeStartedAlone = s.judgeStartedAlone || node == 0 && s.mends[storysLeader] != nil
 	s.mends[node]()
 	s.mends[node] = nil
 	s.Log("mend", node)

@@ -126,9 +126,6 @@ func (s *story) findWrongOwners() (faults []string) {
 	for _, n := range billed {
 		sum += n
 	}
-	if s.judgeStartedAlone {
-		billed[evader] += billed[""]
-	}
 	for _, tenant := range append([]string{evader}, claimants...) {
 		check(tenant, billed[tenant], whyLower != "", func(o owner) bool { return o.tenant == tenant })
 	}

@@ -143,7 +143,7 @@ func (s *Service) releases(peer coflow.Host) bool {
 }
 
 func (c *connection) inferMembership() membership {
-	return c.service.membershipOf(c.owner(), c.service.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String())
+	return c.service.membershipOf(c.service.ownerOf(c.opener()), c.service.node.InPlace.UnclaimedPorts.RangeOf(c.Peer.Port()).String())
 }
 
 // membershipOf gives a connection to the default tenant if its owner's is not known.
@@ -158,7 +158,12 @@ func (s *Service) membershipOf(o owner, ports string) membership {
 		tenant = noTenant
 	}
 	application := strings.ToValidUTF8(o.Application[max(len(o.Application)-coflow.MaxApplication, 0):], "")
-	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight, Urgency: urgency}
+	return membership{Source: coflow.Source{Tenant: tenant.Tenant, Application: application, Ports: ports}, Weight: tenant.Weight, Urgency: urgency, IsGuess: o.IsGuess}
+}
+
+// replaces keeps a tenant that has been found from giving way to a guess, as when its pod has ended, or a new agent has yet to look.
+func (m membership) replaces(old membership) bool {
+	return m.Source.Tenant != noTenant.Tenant && (!m.IsGuess || old.IsGuess)
 }
 
 // followTenant ends the agent's claim if its tenant has been removed, if the connection now belongs to another source, or if
@@ -170,8 +175,11 @@ func (c *connection) followTenant() {
 	}
 	now := c.inferMembership()
 	isOthers := now.Source != cl.Source || now.Urgency != cl.Urgency
-	if isOthers && now.Source.Tenant != noTenant.Tenant && !c.isOfUnknownPod() || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
+	if isOthers && now.replaces(cl.membership) || c.service.locked.IsRevoked(cl.ticket) || c.service.releases(cl.Peer) {
 		cl.abort(nil)
+	} else if cl.IsGuess && !now.IsGuess && !isOthers {
+		cl.IsGuess = false
+		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 	}
 }
 
