@@ -46,6 +46,8 @@ It cannot do that for a download, which a release may have ended unheard. That i
 
 **An abort is not the end of a cancelled claim's bytes.** A standing grant sends on until the reset, and one count lacked those. A span now stays open until such a socket is gone.
 
+**The stand-in's own test failed once in about 70 runs,** and we could not repeat that. It removed the judge's programs as soon as the server had read, but the last bytes under a standing grant are named only when their ACK comes. It now waits for that ACK. This cause is from reading.
+
 **The code did not shrink.** The review expected 300 lines less. The old rules' 225 lines went, but the product has about 300 more in all. Taking over 0.4.0's connections takes 150 of those, and the stand-in 50.
 
 ## Checks
