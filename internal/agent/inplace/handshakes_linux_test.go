@@ -13,6 +13,8 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // These tests have servers that lack their sockets for a while, although their clients are connected.
@@ -103,4 +105,41 @@ func TestAServerThatDefersItsAcceptGetsTheRequestBeforeItsAgentIsOverdue(t *test
 	if n := b.escapes(0); n != 0 {
 		t.Errorf("%d connections have escaped", n)
 	}
+}
+
+// ZK5. The client idles for longer than an agent waits for an answer, as a pool's connection does.
+func TestAConnectionThatIsAcceptedLateIsScheduledAndBilled(t *testing.T) {
+	testenv.Long(t)
+	const size = 100 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	b.control(b.servers[1].(syscall.Conn), func(fd int) error {
+		return syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, 60)
+	})
+	conn := must(b.network.Dial(b.ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String()))
+	defer conn.Close()
+	time.Sleep(4 * time.Second)
+	must(conn.Write([]byte{1}))
+	server := must(b.servers[1].Accept())
+	defer server.Close()
+	b.eventually("the server's host has it, or it has escaped", func() bool {
+		return b.metric(1, "in_place_connections") == "1" || b.metric(0, "in_place_escapes_total") != "0"
+	})
+	if escapes := b.metric(0, "in_place_escapes_total"); escapes != "0" {
+		t.Fatalf("%s connections have escaped", escapes)
+	}
+	b.transfer(server, conn, size)
+	b.expectUsage(1+size, time.Minute)
+}
+
+func TestAConnectionThatTheServersHostRefusesIsStillBilled(t *testing.T) {
+	testenv.Long(t)
+	const size = 100 * coflow.KB
+	b := newTestbed(t, intercepting(2))
+	b.reconfigure(1, func(p *config.InPlace) { p.Interfaces, p.UnclaimedPorts, p.Users, p.DefaultTenant = nil, nil, nil, "" })
+	p := b.connect(0, 1)
+	b.eventually("it has escaped", func() bool { return b.metric(0, "in_place_escapes_total") == "1" })
+	b.exchange(p, size)
+	p.close()
+	b.expectUsage(2*size, 30*time.Second)
+	b.eventually("it is forgotten", func() bool { return b.metric(0, "in_place_connections") == "0" })
 }

@@ -25,7 +25,7 @@ const (
 	notIntercepted interception = iota
 	awaitingPeer                // The kernel limits what this host receives, because the other agent does not yet limit what it sends.
 	intercepted
-	released // One of its hosts is released. The kernel only watches it, so that it can have a claim again afterwards.
+	released // One of its hosts is released, or the other refuses it. The kernel only watches it, for its bill and any later claim.
 )
 
 // A connection runs at the floor if the other host's agent has not taken it up after this long.
@@ -89,7 +89,7 @@ func (s *Service) takeUpAwaitingHosts() {
 
 func (c *connection) claimForUser() {
 	s := c.service
-	if c.interception == released && s.releases(c.orSuccessor(c.server)) {
+	if c.interception == released && (c.isRefused || s.releases(c.orSuccessor(c.server))) {
 		return
 	}
 	server, inCluster := c.findServer()
@@ -189,7 +189,8 @@ func (cl *claim) isOverdue() bool {
 }
 
 // failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.
-// A server's socket may be missing at first, while its handshake or its accept queue holds it up.
+// A server's socket may be missing for any time, while its handshake or its accept queue holds it up. Only a refusal that
+// follows a sign of that socket shows that it is elsewhere. A connection that is let go is still billed.
 func (cl *claim) failedUnclaimed(err error) {
 	c := cl.conn
 	refused := refusalIn(err)
@@ -197,10 +198,16 @@ func (cl *claim) failedUnclaimed(err error) {
 		cl.isDeferred = true
 		c.beginFloorAtOnce(cl.beganAt)
 	}
-	missing := errors.Is(refused, ErrBroken) && !cl.isAnswered() && c.service.locked.Now() >= cl.beganAt+answerTimeout
+	age := c.service.locked.Now() - cl.beganAt
+	lacksSocket := errors.Is(refused, ErrBroken) && !cl.isAnswered() && age >= answerTimeout
+	missing := lacksSocket && cl.hasSeenServer
+	cl.hasSeenServer = c.hasHeardServer()
+	if lacksSocket && !cl.hasSeenServer { // An idle pool's connections must not keep the agents busy.
+		cl.sender.reopenAt = c.service.locked.Now() + inquiryPeriod
+	}
 	if missing || errors.Is(refused, ErrUnavailable) || errors.Is(refused, ErrPort) {
 		cl.abort(refused)
-		c.interception = notIntercepted
+		c.interception, c.isRefused = released, true
 		c.reportEscape(refused)
 		if !missing {
 			c.service.noteCause(1, refused)
@@ -208,4 +215,10 @@ func (cl *claim) failedUnclaimed(err error) {
 			c.service.noteCause(1, errNoPeerSocket)
 		}
 	}
+}
+
+// hasHeardServer reports whether a socket at the other end has sent or acknowledged anything since the handshake.
+func (c *connection) hasHeardServer() bool {
+	st := c.State()
+	return st.AckedTotal > 1 || st.ReceivedTotal > 0 || st.Has(clamp.FinSeen) // TCP counts the SYN too.
 }
