@@ -16,7 +16,7 @@ import (
 
 // The leader makes the records of ended coflows once a second, on the survey's goroutine. See package history.
 //
-// Invariant: under the chronicle's lock, each coflow whose end the planner has taken is in exactly one of networkTimes, the scribe's
+// Invariant: under the chronicle's lock, each coflow that the log has ended in this term is in exactly one of networkTimes, the scribe's
 // open sums, and the store. That lock comes before the registry's and the inferrer's, and nothing that schedules takes it.
 
 const (
@@ -44,19 +44,29 @@ func (t *term) beginChronicle(isNewCluster bool) {
 	t.records.Offer(t.chronicle.scribe.Write(wallTime(), nil, true))
 }
 
+// Chronicle runs under the registry's lock.
+func (t *term) Chronicle(was, is registry.Coflow, isSettled bool) {
+	t.monitoring.spent.chronicle(was, is, isSettled)
+}
+
 // recoverEnded has the records made that earlier leaders have not left. It waits for the history's disk, so nothing may wait long for it.
 func (t *term) recoverEnded() {
 	defer close(t.chronicle.recovered)
 	all := registry.Caller{Admin: true}
 	search := t.state.search(registry.Query{By: all, States: []coflow.State{coflow.Complete}})
+	lately := slices.Collect(search.Lately(maxRecalled))
 	endings := func(yield func(history.Ending) bool) {
-		for cf := range search.Lately(maxRecalled) {
+		for _, cf := range lately {
 			if !yield(history.Ending{ID: cf.ID, Tenant: cf.Tenant, At: cf.EndedAt}) {
 				return
 			}
 		}
 	}
-	t.monitoring.spent.recover(t.records.Lacks(t.ctx, endings, t.unwritten(all, 0)))
+	lacking := map[coflow.ID]bool{}
+	for _, id := range t.records.Lacks(t.ctx, endings, t.unwritten(all, 0)) {
+		lacking[id] = true
+	}
+	t.monitoring.spent.recover(lately, lacking)
 }
 
 // recordEnded returns each coflow that has ended in this term once.
@@ -65,14 +75,10 @@ func (t *term) recordEnded(final bool) (ended []survey.Ended) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var records []*history.Record
-	t.eachEnded(t.monitoring.spent.takeSettled(), func(cf registry.Coflow, e endedTime) {
-		r := t.recordOf(cf, e)
-		if r.BytesAreLowerBound && history.Matters(r) && !final && !t.state.isSettled(cf.ID) && t.monitoring.spent.putOff(e) {
-			return
-		}
-		records = append(records, r)
+	t.eachEnded(t.monitoring.spent.takeSettled(), func(e endedTime) {
+		records = append(records, t.recordOf(e))
 		if !e.recovered {
-			ended = append(ended, survey.Ended{Coflow: cf, Spent: e.spent})
+			ended = append(ended, survey.Ended{Coflow: e.coflow, Spent: e.spent})
 		}
 	})
 	for _, cf := range t.inferrer.review() {
@@ -94,31 +100,31 @@ func (t *term) recordEnded(final bool) (ended []survey.Ended) {
 	return ended
 }
 
-// eachEnded looks coflows up. It leaves out those that are no longer kept.
-func (t *term) eachEnded(all []endedTime, visit func(registry.Coflow, endedTime)) {
-	for some := range slices.Chunk(all, viewsPerLock) {
-		var found [viewsPerLock]registry.Coflow
-		t.state.read(func(r *registry.Registry) {
-			for i, e := range some {
-				found[i], _ = r.Get(registry.Caller{Admin: true}, e.id)
-			}
-		})
-		for i, e := range some {
-			if found[i].ID == e.id && found[i].State.Ended() {
-				visit(found[i], e)
-			}
+// eachEnded looks up the coflows that have ended under earlier leaders. One that is no longer kept is left to that leader's gap.
+func (t *term) eachEnded(all []endedTime, visit func(endedTime)) {
+	for _, e := range all {
+		if !e.coflow.State.Ended() {
+			t.state.read(func(r *registry.Registry) { e.coflow, _ = r.Get(registry.Caller{Admin: true}, e.coflow.ID) })
+		}
+		if e.coflow.State.Ended() {
+			visit(e)
 		}
 	}
 }
 
-func ownerOf(setup *registry.Setup, id coflow.Tenant) history.Owner {
-	tenant, _ := setup.Tenant(id)
+// ownerOf also knows a tenant that has been removed since its coflow ended.
+func (t *term) ownerOf(id coflow.Tenant) history.Owner {
+	setup := t.Setup()
+	tenant, known := setup.Tenant(id)
+	if !known {
+		t.state.read(func(r *registry.Registry) { tenant.Name = r.TenantName(id) })
+	}
 	return history.Owner{Name: tenant.Name, Number: id, Branch: setup.Forks.OfTenant(id)}
 }
 
-func (t *term) recordOf(cf registry.Coflow, e endedTime) *history.Record {
-	setup := t.Setup()
-	owner, name := ownerOf(setup, cf.Tenant), validText(cf.Name)
+func (t *term) recordOf(e endedTime) *history.Record {
+	cf := e.coflow
+	owner, name := t.ownerOf(cf.Tenant), validText(cf.Name)
 	took := max(cf.EndedAt-cf.RegisteredAt, 0)
 	queued := took
 	if cf.AdmittedAt != 0 && cf.AdmittedAt != coflow.Never {
@@ -141,21 +147,21 @@ func (t *term) recordOf(cf registry.Coflow, e endedTime) *history.Record {
 		ahead, worst = history.Blame(e.waits, alone, waited)
 		byName := make(map[string]time.Duration, len(ahead))
 		for id, part := range ahead {
-			byName[ownerOf(setup, id).Name] += part
+			byName[t.ownerOf(id).Name] += part
 		}
 		r.Ahead = history.Ahead(byName)
 	}
-	host, _ := setup.Host(worst.Host)
+	host, _ := t.Setup().Host(worst.Host)
 	r.WorstHost, r.WorstIsEgress = host.Name, worst.Egress
 	return r
 }
 
 func (t *term) recordOfInferred(cf inferred.Coflow) (*history.Record, plan.NetworkTime) {
-	e := endedTime{spent: cf.NetworkTime()}
+	e := endedTime{coflow: asRegistered(cf), spent: cf.NetworkTime()}
 	for _, p := range cf.Parts {
 		e.addWaits(p.Host, &p.Ports, p.Capacity, p.Waits)
 	}
-	r := t.recordOf(asRegistered(cf), e)
+	r := t.recordOf(e)
 	r.Inferred, r.Application, r.Reason = true, validText(cf.Application), ""
 	return r, e.spent
 }
@@ -165,11 +171,11 @@ func (t *term) unwritten(by registry.Caller, id coflow.ID) history.Unwritten {
 	t.chronicle.mu.Lock()
 	own, pending := t.chronicle.scribe.Unwritten(), t.monitoring.spent.pending(id)
 	t.chronicle.mu.Unlock()
-	t.eachEnded(pending, func(cf registry.Coflow, e endedTime) {
-		if !by.Owns(cf.Tenant) {
+	t.eachEnded(pending, func(e endedTime) {
+		if !by.Owns(e.coflow.Tenant) {
 			return
 		}
-		if r := t.recordOf(cf, e); !r.Recovered || history.Matters(r) {
+		if r := t.recordOf(e); !r.Recovered || history.Matters(r) {
 			own.Records = append(own.Records, r)
 		}
 	})

@@ -44,6 +44,7 @@ func (t *term) survey() {
 	s := survey.New(clock.Now())
 	var history survey.History
 	t.workers.Go(t.recoverEnded)
+	t.workers.Go(t.amendRecords)
 	defer t.recordEnded(true)
 	for clock.Pause(t.ctx, survey.Period) {
 		setup := t.Setup()

@@ -9,8 +9,10 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A small coflow often ends before any host has reported it, so the planner knows little of how long it waited for the network.
@@ -26,10 +28,12 @@ const (
 
 // An endedTime is what is known of one ended coflow's time on the network.
 type endedTime struct {
-	id        coflow.ID
+	coflow    registry.Coflow // It has only its ID while the coflow is known from a host's row alone.
 	spent     plan.NetworkTime
 	waits     []history.PortWait
 	recovered bool // It has ended under an earlier leader.
+	unsettled bool // Its count may rise.
+	unplanned bool // The planner has yet to say what it knew.
 	putOff    int  // for how many rounds
 }
 
@@ -49,6 +53,8 @@ type networkTimes struct {
 	unsettled [2]map[coflow.ID]*endedTime // those that have ended since the last call of takeSettled, and between the two before
 	waits     [2]int                      // how many those have
 	recovered bool                        // Until then, the row of any coflow is taken.
+
+	amendments amendments // See amendments.go.
 }
 
 // find returns nil for a coflow that it does not have, unless it is to add that.
@@ -58,25 +64,46 @@ func (n *networkTimes) find(id coflow.ID, add bool) *endedTime {
 		if n.unsettled[0] == nil {
 			n.unsettled[0] = map[coflow.ID]*endedTime{}
 		}
-		e = &endedTime{id: id, recovered: true}
+		e = &endedTime{coflow: registry.Coflow{ID: id}, recovered: true}
 		n.unsettled[0][id] = e
 	}
 	return e
 }
 
+// chronicle is a registry.Chronicler.
+func (n *networkTimes) chronicle(was, is registry.Coflow, isSettled bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isEnding := !was.State.Ended()
+	if e := n.find(is.ID, isEnding); e != nil {
+		e.coflow, e.unsettled = is, !isSettled
+		e.recovered, e.unplanned = e.recovered && !isEnding, e.unplanned || isEnding
+	} else if was != is {
+		a := &amendment{was: was, is: is, dueAt: clock.Now()}
+		if !isSettled && was.Name == is.Name && history.IsLarge(was.Service) == history.IsLarge(is.Service) {
+			a.dueAt += amendedEvery
+		}
+		n.amend(a)
+	}
+}
+
 func (n *networkTimes) noteEnd(id coflow.ID, spent plan.NetworkTime) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	e := n.find(id, true)
-	e.spent, e.recovered = spent, false
+	if e := n.find(id, false); e != nil {
+		e.spent, e.unplanned = spent, false
+	}
 }
 
-// recover takes the coflows whose records the last leader may not have made.
-func (n *networkTimes) recover(ids []coflow.ID) {
-	for ids := range slices.Chunk(ids, viewsPerLock) {
+// recover takes coflows that have ended under earlier leaders. Those may not have made the records that are lacking, nor have amended
+// the others.
+func (n *networkTimes) recover(all []registry.Coflow, lacking map[coflow.ID]bool) {
+	for some := range slices.Chunk(all, viewsPerLock) {
 		n.mu.Lock()
-		for _, id := range ids {
-			n.find(id, true)
+		for _, cf := range some {
+			if n.find(cf.ID, lacking[cf.ID]) == nil {
+				n.amend(&amendment{was: cf, is: cf})
+			}
 		}
 		n.mu.Unlock()
 	}
@@ -131,19 +158,13 @@ func (e *endedTime) addWaits(host coflow.Host, ports *[2]wire.PortCoflow, capaci
 	e.spent.Busy = max(e.spent.Busy, busy[0], busy[1])
 }
 
-// putOff has a coflow that takeSettled has returned wait for its next call, unless it has waited long enough.
-func (n *networkTimes) putOff(e endedTime) (kept bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.keep(&e)
-}
-
+// keep has a coflow wait for the next call of takeSettled, unless it has waited long enough.
 func (n *networkTimes) keep(e *endedTime) (kept bool) {
 	if e.putOff == maxPutOff {
 		return false
 	}
 	e.putOff++
-	n.unsettled[1][e.id], n.waits[1] = e, n.waits[1]+len(e.waits)
+	n.unsettled[1][e.coflow.ID], n.waits[1] = e, n.waits[1]+len(e.waits)
 	return true
 }
 
@@ -174,12 +195,14 @@ func (n *networkTimes) takeSettled() (all []endedTime) {
 	}
 	n.unsettled = [2]map[coflow.ID]*endedTime{make(map[coflow.ID]*endedTime, len(settled)), n.unsettled[0]}
 	n.waits = [2]int{0, n.waits[0]}
-	maps.DeleteFunc(settled, func(_ coflow.ID, e *endedTime) bool { return e.awaitsRows() && n.keep(e) })
+	maps.DeleteFunc(settled, func(_ coflow.ID, e *endedTime) bool {
+		return (e.unsettled || e.unplanned || e.awaitsRows()) && n.keep(e)
+	})
 	n.mu.Unlock()
 	all = make([]endedTime, 0, len(settled))
 	for _, e := range settled {
 		all = append(all, *e)
 	}
-	slices.SortFunc(all, func(a, b endedTime) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(all, func(a, b endedTime) int { return cmp.Compare(a.coflow.ID, b.coflow.ID) })
 	return all
 }

@@ -39,7 +39,7 @@ func (c call) queryOf(f *apiv1.RecordFilter) (q history.Query, err error) {
 		if _, err := c.tenant(c.term.Setup(), q.Tenant); err != nil {
 			return q, err
 		}
-		q.Owner = new(ownerOf(c.term.Setup(), c.by.Tenant))
+		q.Owner = new(c.term.ownerOf(c.by.Tenant))
 	}
 	if max(len(q.Tenant), len(q.Application), len(q.Text)) > registry.MaxName {
 		return q, invalid("filter: give texts of at most %d bytes", registry.MaxName)
@@ -152,7 +152,7 @@ func (c call) awaitLastRows(ctx context.Context, records ...*history.Record) (wa
 // findRecord returns a page with the newest record of one coflow, if the caller may see any.
 func (c call) findRecord(ctx context.Context, q history.Query) history.Page {
 	if !c.by.Admin {
-		q.Owner = new(ownerOf(c.term.Setup(), c.by.Tenant))
+		q.Owner = new(c.term.ownerOf(c.by.Tenant))
 	}
 	return c.searchRecords(ctx, q.ID, func(ctx context.Context, own history.Unwritten) history.Page {
 		return c.term.records.All(ctx, q, 1, own)

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -114,4 +116,54 @@ func TestADeadHistoryStopsNothing(t *testing.T) {
 	revive()
 	lead(ill)
 	awaitRecords(t, job, 21)
+}
+
+// ZC4
+func TestACoflowThatIsForgottenAtItsEndHasItsRecord(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, job, admin := patient(t), connect(t, c, "ads"), connect(t, c, "admin")
+	must(admin.Admin().UpdateSettings(ctx, &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{Retained: new(uint32(1))}}))(t)
+	for i := range 5 {
+		cancelled(t, job, fmt.Sprint("stage-", i))
+	}
+	must(admin.Admin().RemoveTenant(ctx, &apiv1.RemoveTenantRequest{Name: "ads"}))(t)
+	for _, r := range awaitRecords(t, admin, 5).Records {
+		if r.Tenant != "ads" {
+			t.Errorf("%v is not its tenant's", r)
+		}
+	}
+}
+
+// ZC5 and ZC11. The leader hears of the bytes only after it has summed their coflow, and of its name later still.
+func TestARecordFollowsALateCountAndALateName(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const size = 2_000_000
+	c := coordinatortest.New(t, 1)
+	startAgents(t, c)
+	orphan, job := unredeemed(t, c), connect(t, c, "ads")
+	way := newPath(t, c, job)
+	must(0, way.carry(patient(t), orphan.Ticket, 0, []byte("early")))(t)
+	coordinatortest.Eventually(t, "an adoption", func() bool { _, err := job.Get(t.Context(), orphan.ID); return err == nil })
+	later := must(job.Register(patient(t), client.Registration{Name: "other/later"}))(t)
+	must(0, way.carry(patient(t), later.Ticket, 0, []byte("later")))(t)
+	must(job.SealAndWait(patient(t), later.ID, client.FirstFlows(1)))(t) // So the leader has the earlier acknowledgement too.
+	c.CutFromAgents(0)
+	must(0, way.carry(patient(t), orphan.Ticket, 1, make([]byte, size)))(t)
+	must(job.SealAndWait(patient(t), orphan.ID, client.FirstFlows(1)))(t)
+	await := func(what, application string, holds func(*apiv1.Record) bool) {
+		coordinatortest.Eventually(t, what, func() bool {
+			page, _ := job.Insight().ListRecords(t.Context(), &apiv1.ListRecordsRequest{Filter: &apiv1.RecordFilter{Application: application}})
+			own := slices.DeleteFunc(page.GetRecords(), func(r *apiv1.Record) bool { return r.Application == "other" })
+			return len(own) == 1 && holds(own[0])
+		})
+	}
+	await("a sum", "", func(r *apiv1.Record) bool { return r.Id == 0 })
+	c.Heal()
+	await("a record in place of the sum", "", func(r *apiv1.Record) bool { return r.Id == uint64(orphan.ID) && r.Spent.GetBytes() == size+5 })
+	must(redeem(t, job, &apiv1.RegisterRequest{Name: "etl/nightly/stage-1", ProvisionalTicket: orphan.Ticket}))(t)
+	for _, application := range []string{"nightly", ""} {
+		await("its name", application, func(r *apiv1.Record) bool { return r.Name == "etl/nightly/stage-1" })
+	}
 }

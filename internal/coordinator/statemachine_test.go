@@ -148,3 +148,5 @@ func TestCheckpointsThatThreadsMergeLeaveTheStateThatOneWould(t *testing.T) {
 type onlyLeading struct{ registry.Observer }
 
 func (onlyLeading) Applied() {}
+
+func (onlyLeading) Chronicle(_, _ registry.Coflow, _ bool) {}

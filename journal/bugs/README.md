@@ -766,6 +766,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A removed tenant's last bytes were lost](counts/a-removed-tenants-last-bytes-were-lost.md) (ZC12, ZO20, ZO26)
 - 2027-01-10 [A removed host's loss passed for exact](counts/a-removed-hosts-loss-passed-for-exact.md) (ZO3, ZO29, ZG5)
 - 2027-01-10 [An upgrade from protocol 13 billed twice, or lost bytes unseen](counts/an-upgrade-from-protocol-13-misbilled.md) (ZO18, ZO19)
+- 2027-01-10 [A coflow was forgotten before its record](counts/a-coflow-was-forgotten-before-its-record.md) (ZC4, ZO4, ZO5)
+- 2027-01-10 [A large coflow was summed as empty](counts/a-large-coflow-was-summed-as-empty.md) (ZC5, ZO28, ZR10)
+- 2027-01-10 [A record kept its ticket's name](counts/a-record-kept-its-tickets-name.md) (ZC11)
 - 2027-01-05 [Counts stayed short after reboots](counts/counts-stayed-short-after-reboots.md) (N2, A10), and the design that replaced them
 - 2027-01-05 [A wide shuffle overloaded the leader](counts/a-wide-shuffle-overloaded-the-leader.md) (N31)
 - 2027-01-05 [A final count lacked a tunnel](counts/a-final-count-lacked-a-tunnel.md) (N34)

@@ -16,6 +16,7 @@
 //	store.go     the queue, the files, and their limits
 //	search.go    queries
 //	recovery.go  which records a new leader makes again
+//	amend.go     revising a record or a sum whose coflow has changed
 //	sum.go       adding records up
 //	exchange.go  copying between members
 //

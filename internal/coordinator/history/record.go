@@ -11,7 +11,7 @@ import (
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// A Record is one ended coflow, or a sum of tiny ones. It never changes once it is in a parcel.
+// A Record is one ended coflow, or a sum of tiny ones. It never changes once it is in a parcel, but see amend.go.
 type Record = storev1.HistoryRecord
 
 // An Owner tells a tenant from every other that has had its name or its number.
@@ -100,7 +100,7 @@ func QueryOf(r *Record) string {
 // A Place is a record's in a list, which has the highest first. Two leaders' records of one coflow have the same.
 type Place struct{ BeganAt, Tie int64 }
 
-func placeOf(r *Record) Place { return Place{r.BeganAt, cmp.Or(int64(r.Id), r.Stamp)} }
+func placeOf(r *Record) Place { return Place{r.BeganAt, cmp.Or(int64(r.Id), r.Revises, r.Stamp)} }
 
 func (p Place) compare(other Place) int {
 	return cmp.Or(cmp.Compare(p.BeganAt, other.BeganAt), cmp.Compare(p.Tie, other.Tie))
@@ -126,9 +126,16 @@ func inOrder(records []*Record) []*Record {
 		if order := placeOf(b).compare(placeOf(a)); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(timesRemade(a), timesRemade(b)), cmp.Compare(b.Waited, a.Waited), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Stamp, a.Stamp))
+		return cmp.Or(cmp.Compare(revisedAt(b), revisedAt(a)), cmp.Compare(timesRemade(a), timesRemade(b)), cmp.Compare(b.Waited, a.Waited), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Stamp, a.Stamp))
 	})
 	return slices.CompactFunc(records, func(a, b *Record) bool { return placeOf(a) == placeOf(b) })
+}
+
+func revisedAt(r *Record) int64 {
+	if r.Revises == 0 {
+		return 0
+	}
+	return r.Stamp
 }
 
 func timesRemade(r *Record) int {

@@ -40,7 +40,9 @@ func (s *Store) Lacks(ctx context.Context, endings iter.Seq[Ending], own Unwritt
 	}
 	has, crowdedUntil := map[coflow.ID]bool{}, map[coflow.Tenant]coflow.Time{}
 	for _, r := range s.All(ctx, Query{Since: since}, maxRecovered, Unwritten{last: own.last}).Records {
-		has[coflow.ID(r.Id)] = true
+		for _, id := range append(inDoubt(r), r.Id) {
+			has[coflow.ID(id)] = true
+		}
 		if tenant := coflow.Tenant(r.TenantNumber); r.Crowded {
 			crowdedUntil[tenant] = max(crowdedUntil[tenant], coflow.Time(r.EndedAt))
 		}

@@ -49,8 +49,20 @@ type Scribe struct {
 type account struct {
 	spent   float64 // records, less what its rate has made up for
 	spentAt coflow.Time
-	sums    map[sumKey]*Sum
+	sums    map[sumKey]*openSum
 	crowded bool // They have coflows that matter.
+}
+
+type openSum struct {
+	Sum
+	inDoubt idSteps
+}
+
+func (s *openSum) add(r *Record) {
+	s.Add(r)
+	if mayChange(r) && len(s.inDoubt.steps) < maxInDoubt {
+		s.inDoubt.add(r.Id)
+	}
 }
 
 type sumKey struct {
@@ -71,8 +83,11 @@ func (s *Scribe) begin(since coflow.Time) {
 
 // Matters reports whether a coflow deserves a record of its own.
 func Matters(r *Record) bool {
-	return r.Bytes >= int64(tinyBytes) || r.Queued+r.Waited >= int64(tinyWait) || hasFailed(r)
+	return IsLarge(coflow.Bytes(r.Bytes)) || r.Queued+r.Waited >= int64(tinyWait) || hasFailed(r)
 }
+
+// IsLarge reports whether a coflow matters by its bytes alone.
+func IsLarge(n coflow.Bytes) bool { return n >= tinyBytes }
 
 func hasFailed(r *Record) bool { return !coflow.State(r.State).Finished() }
 
@@ -87,15 +102,15 @@ func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 	for _, r := range ended {
 		a := s.tenants[ownerOf(r)]
 		if a == nil {
-			a = &account{sums: map[sumKey]*Sum{}}
+			a = &account{sums: map[sumKey]*openSum{}}
 			s.tenants[ownerOf(r)] = a
 		}
 		a.refill(now)
-		if Matters(r) && a.spent+1 <= tenantBurst {
-			a.spent++
+		if r.Revises != 0 || Matters(r) && a.spent+1 <= tenantBurst {
+			a.spent = min(a.spent+1, tenantBurst)
 			own = append(own, r)
 		} else if !r.Recovered { // The last leader may have summed it.
-			a.sumFor(r).Add(r)
+			a.sumFor(r).add(r)
 			a.crowded = a.crowded || Matters(r)
 		}
 	}
@@ -118,6 +133,9 @@ func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 	return &Parcel{Span: s.last.stored(), Records: own}
 }
 
+// CloseSums has the next call of Write leave no sum open.
+func (s *Scribe) CloseSums() { s.summedAt = 0 }
+
 // claim is the higher, the more a coflow needs a record of its own.
 func claim(r *Record) int64 {
 	if hasFailed(r) {
@@ -130,7 +148,7 @@ func (a *account) refill(now coflow.Time) {
 	a.spent, a.spentAt = max(a.spent-tenantRate*max(now-a.spentAt, 0).Seconds(), 0), now
 }
 
-func (a *account) sumFor(r *Record) *Sum {
+func (a *account) sumFor(r *Record) *openSum {
 	key := sumKey{r.Application, r.Application, r.Inferred}
 	if run := runPathOf(r); run != "" && (len(a.sums) < maxSums || a.sums[sumKey{run, r.Application, false}] != nil) {
 		key.name = run
@@ -139,7 +157,7 @@ func (a *account) sumFor(r *Record) *Sum {
 		key = sumKey{name: Others}
 	}
 	if a.sums[key] == nil {
-		a.sums[key] = new(Sum)
+		a.sums[key] = new(openSum)
 	}
 	return a.sums[key]
 }
@@ -163,6 +181,7 @@ func (s *Scribe) OpenSums() (records []*Record) {
 				Name: key.name, Application: key.application, Inferred: key.inferred, BeganAt: sum.BeganAt, EndedAt: sum.EndedAt,
 				Bytes: sum.Bytes, BytesAreLowerBound: sum.BytesAreLowerBound, Summed: uint32(sum.Coflows), SummedTime: int64(sum.Took),
 				Queued: int64(sum.Queued), Alone: int64(sum.Alone), Waited: int64(sum.Waited), Ahead: Ahead(sum.Ahead), Crowded: a.crowded,
+				InDoubt: slices.Clip(sum.inDoubt.steps),
 			})
 		}
 	}

@@ -72,7 +72,7 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 		result.problem = ctx.Err()
 	}
 
-	page := Page{Records: result.records, Next: result.next, Problem: result.problem}
+	page := Page{Records: slices.DeleteFunc(result.records, isEmptied), Next: result.next, Problem: result.problem}
 	for _, seg := range v.segments {
 		page.longest = max(page.longest, seg.longest)
 	}
@@ -177,13 +177,13 @@ func (s *search) file(ctx context.Context, f *file, sealed bool, from, to coflow
 		if !sealed {
 			index = "by_began"
 		}
-		matched, last := 0, int64(0)
+		matched, last := map[Place]bool{}, int64(0) // A coflow may have several records.
 		return f.eachRecord(ctx, "SELECT body FROM records INDEXED BY "+index+" WHERE "+statement+" ORDER BY began DESC", func(r *Record) bool {
-			if matched > 2*s.limit && r.BeganAt != last { // A coflow may have two records.
+			if len(matched) > s.limit && r.BeganAt != last {
 				return false
 			}
 			if s.offer(r) {
-				matched, last = matched+1, r.BeganAt
+				matched[placeOf(r)], last = true, r.BeganAt
 			}
 			return true
 		}, arguments...)

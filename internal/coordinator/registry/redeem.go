@@ -122,9 +122,11 @@ func (r *Registry) takeTerms(a *tenantState, c *record, reg Register) {
 // rename gives an adopted coflow the name, the caller and the entrances of its registration.
 func (r *Registry) rename(a *tenantState, c *record, reg Register) {
 	delete(a.unfinished, c.Name)
+	was := c.Coflow
 	c.Name, c.Job, c.Urgency, c.charged = reg.Name, reg.Job, cmp.Or(c.Urgency, reg.Urgency), nil
 	if c.State.Ended() {
 		r.amendEnded(c.ID, func(record) record { return *c })
+		r.chronicle(was, c.Coflow, r.IsSettled(c.ID))
 		return
 	}
 	a.unfinished[c.Name] = c

@@ -113,6 +113,7 @@ func (r *Registry) raiseFinalCount(now coflow.Time, n finalCount) {
 		r.cutShortUpTo = max(r.cutShortUpTo, n.coflow)
 	}
 	raise := func(c record) record {
+		was := c.Coflow
 		if c.LowerBound {
 			r.raiseLateFigures(&c, n)
 			r.raiseService(now, &c, max(c.Service, n.service))
@@ -123,6 +124,7 @@ func (r *Registry) raiseFinalCount(now coflow.Time, n finalCount) {
 		} else if n.marks != nil && n.marks.Reopens {
 			c.without = nil
 		}
+		r.chronicle(was, c.Coflow, n.settled)
 		return c
 	}
 	if _, kept := r.ended[n.coflow]; kept {

@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
+	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
+)
+
+// The log may change an ended coflow after its record or sum has been made. This file has the history follow. See its amend.go.
+
+const (
+	// maxAmendments is as many counts as the registry keeps unsettled.
+	maxAmendments = 1 << 18
+	// amendedEvery spares the store a revision for each step of a count that goes on rising.
+	amendedEvery = 10 * time.Second
+	// One search serves the coflows of one tenant that ended within amendedSpan, and a round makes maxAmendingSearches.
+	amendedSpan, maxAmendingSearches = 10 * time.Second, 32
+)
+
+// An amendment is a change of an ended coflow that the history has yet to take.
+type amendment struct {
+	was, is registry.Coflow
+	dueAt   coflow.Time
+}
+
+// isRecheck reports whether nothing is known to have changed, but an earlier leader may have left a change undone.
+func (a *amendment) isRecheck() bool { return a.was == a.is }
+
+// amendments have at most one for each coflow.
+type amendments map[coflow.ID]*amendment
+
+// add takes one that is later than all so far. A recheck adds nothing to another.
+func (all amendments) add(a *amendment) {
+	earlier := all[a.is.ID]
+	switch {
+	case earlier == nil && len(all) < maxAmendments:
+		all[a.is.ID] = a
+	case earlier != nil && !a.isRecheck():
+		earlier.is, earlier.dueAt = a.is, min(earlier.dueAt, a.dueAt)
+	}
+}
+
+// amend takes the change of a coflow that takeSettled has returned, or that has ended under an earlier leader. The caller has the lock.
+func (n *networkTimes) amend(a *amendment) {
+	if n.amendments == nil {
+		n.amendments = amendments{}
+	}
+	n.amendments.add(a)
+}
+
+func (n *networkTimes) takeAmendments() amendments {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	all := n.amendments
+	n.amendments = nil
+	return all
+}
+
+// amendRecords runs until the term ends. It waits for the history's disk, so nothing may wait for it.
+func (t *term) amendRecords() {
+	<-t.chronicle.recovered // A recheck must not follow a later change of its coflow.
+	waiting := amendments{}
+	for clock.Pause(t.ctx, survey.Period) {
+		for _, a := range t.monitoring.spent.takeAmendments() {
+			waiting.add(a)
+		}
+		for _, group := range waiting.dueGroups(clock.Now()) {
+			left, err := t.amendGroup(group)
+			if err != nil { // The store logs its own problems, and the next round tries again.
+				break
+			}
+			for _, a := range group {
+				if !left[a.is.ID] {
+					delete(waiting, a.is.ID)
+				}
+			}
+		}
+	}
+}
+
+// dueGroups returns the amendments for one round's searches. Real changes come before rechecks.
+func (all amendments) dueGroups(now coflow.Time) [][]*amendment {
+	type key struct {
+		tenant coflow.Tenant
+		span   coflow.Time
+	}
+	groups, waited := map[key][]*amendment{}, map[key]coflow.Time{}
+	for _, a := range all {
+		if a.dueAt > now {
+			continue
+		}
+		k := key{a.is.Tenant, a.is.EndedAt / amendedSpan}
+		groups[k] = append(groups[k], a)
+		if !a.isRecheck() {
+			waited[k] = max(waited[k], now-a.dueAt)
+		}
+	}
+	keys := slices.SortedFunc(maps.Keys(groups), func(a, b key) int { return cmp.Compare(waited[b], waited[a]) })
+	var due [][]*amendment
+	for _, k := range keys[:min(len(keys), maxAmendingSearches)] {
+		due = append(due, groups[k])
+	}
+	return due
+}
+
+// amendGroup returns the coflows that must be tried again.
+func (t *term) amendGroup(group []*amendment) (left map[coflow.ID]bool, err error) {
+	c := &t.chronicle
+	var all []history.Amendment
+	for _, a := range group {
+		is := t.recordOf(endedTime{coflow: a.is, spent: c.tinyTime(a.is.ID)})
+		if a.isRecheck() {
+			all = append(all, history.Amendment{Was: is, Is: is})
+		} else {
+			all = append(all, history.Amendment{Was: t.recordOf(endedTime{coflow: a.was}), Is: is})
+		}
+	}
+	c.mu.Lock()
+	own := c.scribe.Unwritten()
+	c.mu.Unlock()
+	records, again, waitsForSums, err := t.records.Amend(t.ctx, all, own)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if waitsForSums {
+		c.scribe.CloseSums()
+	}
+	if len(records) > 0 {
+		if parcel := c.scribe.Write(wallTime(), records, t.ctx.Err() != nil); parcel != nil {
+			t.records.Offer(parcel)
+		}
+	}
+	left = map[coflow.ID]bool{}
+	for _, a := range again {
+		left[coflow.ID(a.Is.Id)] = true
+	}
+	return left, err
+}
