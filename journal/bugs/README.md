@@ -609,6 +609,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Identity and security
 
+- 2027-01-10 [Any local user could read the records](security/any-user-could-read-the-records.md) (ZG7)
 - 2027-01-05 [C2, N4: A cluster that formed anew trusted the last one's acknowledgements](security/a-new-cluster-trusted-old-acknowledgements.md)
 - 2027-01-05 [D2: A restore gave a host's number twice](security/a-restore-gave-a-hosts-number-twice.md)
 - 2027-01-05 [X6: A join token took over a live host](security/a-join-token-took-over-a-live-host.md)

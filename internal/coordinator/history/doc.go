@@ -13,6 +13,7 @@
 //	scribe.go    which coflows get a record of their own
 //	spans.go     sets of spans, and their gaps
 //	segment.go   one file, in SQLite: the stored format
+//	private.go   keeping the files from other users
 //	store.go     the queue, the files, and their limits
 //	search.go    queries
 //	recovery.go  which records a new leader makes again

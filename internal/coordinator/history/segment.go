@@ -95,7 +95,7 @@ func openFile(path string, flags sqlite3.OpenFlag) (f *file, err error) {
 	}
 	f = &file{path: path}
 	err = guard(func() (err error) {
-		f.Conn, err = sqlite3.OpenFlags(path, flags)
+		f.Conn, err = openPrivately(path, flags)
 		if err != nil || flags&sqlite3.OPEN_READONLY != 0 {
 			return err
 		}

@@ -241,6 +241,7 @@ func (s *Store) load() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	s.makePrivate(names)
 	var found []*segment
 	for _, name := range names {
 		var number int64
@@ -272,7 +273,7 @@ func (seg *segment) readContents() error {
 	f := &file{path: seg.path}
 	defer f.close()
 	return guard(func() (err error) {
-		f.Conn, err = sqlite3.OpenFlags(seg.path, sqlite3.OPEN_READWRITE)
+		f.Conn, err = openPrivately(seg.path, sqlite3.OPEN_READWRITE)
 		if err != nil {
 			return err
 		}
