@@ -770,6 +770,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A coflow was forgotten before its record](counts/a-coflow-was-forgotten-before-its-record.md) (ZC4, ZO4, ZO5)
 - 2027-01-10 [A large coflow was summed as empty](counts/a-large-coflow-was-summed-as-empty.md) (ZC5, ZO28, ZR10)
 - 2027-01-10 [A record kept its ticket's name](counts/a-record-kept-its-tickets-name.md) (ZC11)
+- 2027-01-10 [A history whose disk hung was not failing](counts/a-hung-history-was-not-failing.md) (YO5)
 - 2027-01-05 [Counts stayed short after reboots](counts/counts-stayed-short-after-reboots.md) (N2, A10), and the design that replaced them
 - 2027-01-05 [A wide shuffle overloaded the leader](counts/a-wide-shuffle-overloaded-the-leader.md) (N31)
 - 2027-01-05 [A final count lacked a tunnel](counts/a-final-count-lacked-a-tunnel.md) (N34)

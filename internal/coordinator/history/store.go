@@ -41,6 +41,8 @@ const (
 	mostReserved = 2 * coflow.GB
 
 	retryAfter = 5 * time.Second
+	// hungAfter is many times what the sealing of the largest segment takes.
+	hungAfter = 20 * time.Second
 	// Only one segment expires in each tidyPeriod, so a clock that is far ahead for a moment costs little.
 	tidyPeriod = time.Minute
 	closeAfter = 2 * time.Second
@@ -133,7 +135,7 @@ func (s *Store) dequeue(p *Parcel) {
 type Stats struct {
 	Bytes   coflow.Bytes
 	Queued  int   // records and parcels that wait for the disk
-	Problem error // why the last write failed, or nil
+	Problem error // why the last write failed or has not returned, or nil
 }
 
 // Stats never waits for the disk.
@@ -189,11 +191,13 @@ func (s *Store) write(ctx context.Context) {
 	defer tidy.Stop()
 	for {
 		closing := ctx.Err() != nil
+		hung := time.AfterFunc(hungAfter, func() { s.noteProblem(errHung) })
 		err := s.load()
 		noteLoaded()
 		if err == nil {
-			err = s.drain()
+			err = s.drain(hung)
 		}
+		hung.Stop()
 		s.noteProblem(err)
 		if closing {
 			return
@@ -209,6 +213,8 @@ func (s *Store) write(ctx context.Context) {
 		}
 	}
 }
+
+var errHung = fmt.Errorf("the disk has not answered for %v", hungAfter)
 
 func (s *Store) noteProblem(err error) {
 	s.mu.Lock()
@@ -372,9 +378,10 @@ func removeFiles(path string) {
 	}
 }
 
-// drain writes the queue.
-func (s *Store) drain() error {
+// drain writes the queue. Each parcel puts the timer off.
+func (s *Store) drain(hung *time.Timer) error {
 	for {
+		hung.Reset(hungAfter)
 		v := s.view()
 		s.dropExcess(v)
 		if len(v.queue) == 0 {

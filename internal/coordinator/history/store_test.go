@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -516,4 +517,29 @@ func TestANewLeaderRecoversOnlyWhatNoRecordOrSumHas(t *testing.T) {
 	if got := s.Lacks(t.Context(), slices.Values(endings), w.scribe.Unwritten()); !slices.Equal(got, []coflow.ID{4, 6}) {
 		t.Errorf("it recovers %v", got)
 	}
+}
+
+// YO5
+func TestAStoreWhoseDiskHangsSaysThatItIsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, thawed := newWorld(t), make(chan struct{})
+		var isFrozen atomic.Bool
+		s := w.open(Config{BeforeDisk: func() error {
+			if isFrozen.Load() {
+				<-thawed
+			}
+			return nil
+		}})
+		isFrozen.Store(true)
+		w.play(s, 1, 1, time.Second, false)
+		time.Sleep(time.Minute)
+		if s.Stats().Problem == nil {
+			t.Error("nothing has been stored for a minute, and it has no problem")
+		}
+		close(thawed)
+		synctest.Wait()
+		if stats := s.Stats(); stats.Problem != nil || stats.Queued > 0 {
+			t.Errorf("the disk answers again, and the store has %+v", stats)
+		}
+	})
 }
