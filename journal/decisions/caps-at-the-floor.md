@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: current
+Status: current, but for the one shared cap, which [a bucket for each cap](#a-bucket-for-each-cap) has replaced.
 
 Figures are emulated, on ports of 80 Mbps and shared cores. Each is one run.
 
@@ -42,3 +42,21 @@ With the cap's tally inside `pay_floor`, that function's stack rose from 176 to 
 Two tenants with caps share the lower one at the floor. Two cores that pay at once can each take the cap's last bytes of a window.
 
 **Tests.** `caps_test.go` in `agent/inplace`.
+
+## A bucket for each cap
+
+[An idle tenant had lost its cap](../bugs/in-place/an-idle-tenant-lost-its-cap.md), because the kernel was given the lowest cap of recent flows. Taking the lowest in the settings mended that, and was landed first.
+But then one idle tenant with a cap of 1% held every new connection of a dead agent's host to 1%, and every other capped tenant too. With 40 tenants that is the usual case (XF1).
+
+The second option above had been refused because a new connection has no tenant. It can have one: the kernel already notes its user and cgroup, and the agent's rules are three small tables.
+
+- The agent leaves in pinned maps each tenant's caps, and the tenant of each listed user, found cgroup and known pod. It compares them once a second, and at once after a change of the settings.
+- A lane pays the bucket of its team and that of its department. External connections pay the same buckets.
+- A cgroup that is newer than the last search, or a pod that Kubernetes has not named, counts as the tenant with the lowest cap. It could be that tenant's.
+- A lane whose cap's share is below its port's share counts apart, and the other lanes divide what those have not been paid. An equal split among all would let 100 lanes under a tiny cap starve one under a large cap.
+
+The new maps are no part of the layout's name, and four fields have new uses under their first names, so an agent takes over the connections of 0.4.0. `TestTheLayoutIsThatOfTheLastRelease` pins that.
+
+**Cost.** A packet at the floor makes up to four more look-ups of a tenant, which fail at once if it has no cap. A new connection makes three. Nothing changes for a connection whose agents both live.
+
+**Tests.** `TestANewConnectionAtTheFloorKeepsToItsOwnTenantsCap` in `agent/inplace`, and `TestACapLowersNoOtherTenantsFloor` in its package `external`.

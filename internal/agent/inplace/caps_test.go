@@ -54,6 +54,22 @@ func TestAnIdleTenantKeepsItsCapWhenItsAgentDies(t *testing.T) {
 	b.expectLoadsUnder(testCap * withSignals * 1.05)
 }
 
+// XF1. The connection opens while its agent is down, and an idle tenant has a far lower cap.
+func TestANewConnectionAtTheFloorKeepsToItsOwnTenantsCap(t *testing.T) {
+	testenv.Long(t)
+	for name, c := range map[string]struct{ cap, want float64 }{"a higher cap": {testCap, testCap}, "no cap": {0, floorOfFlow}} {
+		t.Run(name, func(t *testing.T) {
+			o := intercepting(2)
+			o.Tenants[0].Cap, o.Tenants[1].Cap = config.PortRate{Part: testCap / 10}, config.PortRate{Part: c.cap}
+			b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, o)
+			b.inject(fault.KillAgent, 0)
+			p := b.connect(0, 1)
+			b.awaitRate(c.want/2, c.want*1.05, flood(p.client, p.server))
+			b.expectLoadsUnder(c.want * withSignals * 1.05)
+		})
+	}
+}
+
 // OU7.
 func TestACapLowersOnlyItsOwnTenantsFloor(t *testing.T) {
 	testenv.Long(t)

@@ -71,7 +71,7 @@ func (s *Service) followCgroups(ctx context.Context) {
 				return
 			}
 			was := s.owners.cgroups.byNumber
-			s.owners.cgroups.byNumber, s.owners.cgroups.searchedTo = found, searchedTo
+			s.owners.cgroups.byNumber, s.owners.cgroups.searchedTo, s.floorCaps.lookAt = found, searchedTo, 0
 			if maps.Equal(was, found) {
 				return
 			}

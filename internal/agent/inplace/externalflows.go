@@ -166,7 +166,9 @@ func (x *externalFlows) review() {
 			x.wake(a)
 		}
 		x.bill(a, delivered)
-		a.SetCapped(a.Number == 0 || a.IsGuess || s.locked.Core().Kernel.HasCap(a.Source.Tenant))
+		if !a.IsGuess {
+			a.SetTenant(a.Source.Tenant)
+		}
 		a.ForgetCrowds()
 		for side, granted := range a.granted {
 			a.forgive(coflow.Side(side))

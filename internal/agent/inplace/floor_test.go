@@ -126,6 +126,26 @@ func TestTheOffSwitchReachesAHostWhoseAgentIsDead(t *testing.T) {
 	}
 }
 
+// ZK9. The connection is idle when the mode changes, and has been paid far ahead.
+func TestEnforcingAgainTakesBackADeadAgentsGrants(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+	idle, witness := b.connect(0, 1), b.connect(0, 1)
+	b.transfer(idle.server, idle.client, 1)
+	b.transfer(witness.server, witness.client, 1)
+	b.inject(fault.KillAgent, 1)
+	b.setMode(coflow.Observe)
+	s := flood(witness.server, witness.client)
+	b.awaitRate(2*floorOfFlow, 1e6, s)
+	b.transfer(idle.server, idle.client, coflow.KB)
+	b.setMode(coflow.Enforce)
+	b.awaitRate(floorOfFlow/2, floorOfFlow*1.05, s)
+	const size = 2 * coflow.MB
+	if took := b.transfer(idle.server, idle.client, size); took < (capacity * floorOfFlow).Time(size/2) {
+		t.Errorf("it took only %v", took)
+	}
+}
+
 func TestADeadPeerNoLongerTellsAHostItsMode(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbed(t, intercepting(3))

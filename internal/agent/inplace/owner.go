@@ -104,6 +104,7 @@ func (s *Service) followPolicy() {
 			s.owners.cgroups.searchedTo = 0
 		}
 		s.owners.policy, s.owners.rules, s.owners.users = policy, rules, users
+		s.floorCaps.lookAt = 0
 		for _, c := range s.byNumber {
 			if cl := c.current(); cl != nil && cl.isUnclaimed() {
 				c.followTenant()

@@ -177,7 +177,7 @@ func (m *machine) reconcile(s *socket) {
 }
 
 func (m *machine) takeUp(s *socket) {
-	s.floor.uncapped = !m.core.Kernel.HasCap(m.ticketOf(s).Tenant)
+	s.floor.tenant, s.floor.hasTenant = m.ticketOf(s).Tenant, true
 	if s.counted == nil {
 		s.holding = m.core.Connections.Hold(m.local, m.ticketOf(s)) == nil
 		s.counted = m.core.Connections.Open(m.local, m.ticketOf(s))

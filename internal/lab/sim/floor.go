@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"iter"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -20,6 +21,7 @@ const (
 	hungerPeriod = 1 << 28
 	unheardWait  = 4 * time.Second
 	aloneLinger  = 500 * time.Millisecond
+	noCap        = 1 << 40
 )
 
 type floorTally []struct {
@@ -54,7 +56,8 @@ type floorLane struct {
 	tally                                   floorTally // It is nil until the lane meets the floor.
 	paidTo, lastPaidAt, hungryIn, expiredAt coflow.Time
 	noted                                   coflow.Bytes // It had moved so much at the last sweep.
-	uncapped                                bool
+	tenant                                  coflow.Tenant
+	hasTenant, capBinds                     bool
 }
 
 type floorPort struct {
@@ -110,13 +113,6 @@ func (p *floorPort) hungryLanes(now coflow.Time) coflow.Bytes {
 	return max(p.hungry, p.wereHungry)
 }
 
-func (p *floorPort) noteHunger(f *floorLane) {
-	if f.hungryIn != p.period {
-		f.hungryIn = p.period
-		p.hungry++
-	}
-}
-
 func (m *machine) floorBegins(s *socket) coflow.Time {
 	if s.floorFrom != 0 {
 		return s.floorFrom
@@ -159,28 +155,83 @@ func (m *machine) wholeFloor(side coflow.Side) coflow.Bytes {
 	return m.kernel.floor.Beside[side]
 }
 
-func (m *machine) wholeCap(side coflow.Side) coflow.Bytes {
-	if m.local > m.kernel.expires {
-		return m.kernel.floor.Capped
-	}
-	return m.kernel.floor.CappedBeside[side]
+type capKey struct {
+	of   coflow.Tenant
+	side coflow.Side
 }
 
-func (m *machine) groupOf(s *socket) *floorPort {
-	if s.floor.uncapped {
-		return &m.kernel.floorPorts[s.side]
+// capsOf yields each of a lane's buckets, with the whole of its cap.
+func (m *machine) capsOf(s *socket) iter.Seq2[*floorPort, coflow.Bytes] {
+	return func(yield func(*floorPort, coflow.Bytes) bool) {
+		k := &m.kernel
+		if k.floor.Caps == nil {
+			return
+		}
+		caps := k.floor.Caps.Lowest
+		if s.floor.hasTenant {
+			caps = k.floor.Caps.ByTenant[s.floor.tenant]
+		}
+		for _, c := range caps {
+			key := capKey{c.Of, s.side}
+			if k.capBuckets == nil {
+				k.capBuckets = map[capKey]*floorPort{}
+			}
+			if k.capBuckets[key] == nil {
+				k.capBuckets[key] = &floorPort{tally: make(floorTally, portTicks)}
+			}
+			if m.local <= k.expires && k.floor.SharesCaps[s.side] {
+				c.Most /= 2
+			}
+			if !yield(k.capBuckets[key], max(c.Most, 1)) {
+				return
+			}
+		}
 	}
-	return &m.kernel.cappedPorts[s.side]
 }
 
-func (m *machine) shareOfFloor(s *socket) coflow.Bytes {
-	k, paced := &m.kernel, func(n coflow.Bytes) coflow.Bytes { return n * coflow.Bytes(floorPace) / coflow.Bytes(portPace) }
-	others, held, whole := k.floorPorts[s.side].hungryLanes(m.local), k.cappedPorts[s.side].hungryLanes(m.local), paced(m.wholeFloor(s.side))
-	share := min(paced(m.wholeCap(s.side))/max(held, 1), whole/max(others+held, 1))
-	if s.floor.uncapped {
-		share = (whole - held*share) / max(others, 1)
+func paced(n coflow.Bytes) coflow.Bytes { return n * coflow.Bytes(floorPace) / coflow.Bytes(portPace) }
+
+func (m *machine) leastOfCaps(s *socket) (whole, share, room coflow.Bytes) {
+	whole, share, room = noCap, noCap, noCap
+	for bucket, n := range m.capsOf(s) {
+		whole, share = min(whole, n), min(share, paced(n)/max(bucket.hungryLanes(m.local), 1))
+		room = min(room, n-bucket.tally.paidLately(m.local))
 	}
-	return max(min(k.floor.Flow, share), 1)
+	return whole, share, room
+}
+
+func (m *machine) shareOfFloor(s *socket, shareOfCaps coflow.Bytes) coflow.Bytes {
+	k := &m.kernel
+	capped := &k.cappedPorts[s.side]
+	if capped.tally == nil {
+		capped.tally = make(floorTally, portTicks)
+	}
+	others, held, whole := k.floorPorts[s.side].hungryLanes(m.local), capped.hungryLanes(m.local), paced(m.wholeFloor(s.side))
+	share := whole / max(others+held, 1)
+	if held > 0 {
+		share = max(share, (whole-capped.tally.paidLately(m.local))/max(others, 1))
+	}
+	s.floor.capBinds = shareOfCaps < share
+	return max(min(k.floor.Flow, share, shareOfCaps), 1)
+}
+
+func (m *machine) noteTurn(s *socket, paid coflow.Bytes, isHungry bool) {
+	port, newlyHungry := &m.kernel.floorPorts[s.side], coflow.Bytes(0)
+	if isHungry && s.floor.hungryIn != port.period {
+		s.floor.hungryIn, newlyHungry = port.period, 1
+	}
+	countIn := func(group *floorPort) {
+		group.tally.add(paid, m.local)
+		group.hungry += newlyHungry
+	}
+	if s.floor.capBinds {
+		countIn(&m.kernel.cappedPorts[s.side])
+	} else {
+		port.hungry += newlyHungry
+	}
+	for bucket := range m.capsOf(s) {
+		countIn(bucket)
+	}
 }
 
 func (m *machine) portRoom(side coflow.Side, smallest coflow.Bytes) coflow.Bytes {
@@ -239,14 +290,15 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 	if f.tally == nil {
 		f.tally = make(floorTally, laneTicks)
 	}
-	group, lately, whole, share := m.groupOf(s), f.tally.paidLately(now), m.wholeFloor(s.side), m.shareOfFloor(s)
+	wholeCap, shareOfCaps, roomInCaps := m.leastOfCaps(s)
+	lately, whole, share := f.tally.paidLately(now), m.wholeFloor(s.side), m.shareOfFloor(s, shareOfCaps)
 
 	ahead := min(shareOver(share, floorAhead), mostReach)
 	if stage == lane.Credit && !s.inBand {
 		ahead = min(ahead, whole/coflow.Bytes(max(k.connections, 1))/8+min(lately, 2*segment))
 	}
 	if stage == lane.Ask && now+floorAhead-max(f.paidTo, m.floorBegins(s)) < shareTime(share, min(to-from, segment)) {
-		group.noteHunger(f)
+		m.noteTurn(s, 0, true)
 		return
 	}
 	wanted, inHand := min(to, s.moved+segment+ahead)-from, from-s.moved
@@ -259,29 +311,18 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 		return
 	}
 
-	smallest := max(min(wanted, segment, k.floor.Flow, whole), 1)
-	room := k.floor.Flow - lately
-	if !f.uncapped {
-		if group.tally == nil {
-			group.tally = make(floorTally, portTicks)
-		}
-		smallest, room = max(min(smallest, m.wholeCap(s.side)), 1), min(room, m.wholeCap(s.side)-group.tally.paidLately(now))
-	}
+	atOnce, room := min(wanted, wholeCap), min(k.floor.Flow-lately, roomInCaps)
+	smallest := max(min(atOnce, segment, k.floor.Flow, whole), 1)
 	f.paidTo = max(f.paidTo, m.floorBegins(s), now-max(floorDepth, shareTime(share, smallest)))
-	due, n := min(wanted, shareOver(share, now-f.paidTo)), coflow.Bytes(0)
-	if due == wanted || due >= smallest && now-f.paidTo >= floorStep {
+	due, n := min(atOnce, shareOver(share, now-f.paidTo)), coflow.Bytes(0)
+	if due == atOnce || due >= smallest && now-f.paidTo >= floorStep {
 		n = m.takeFloor(s.side, min(due, room), smallest)
-		if !f.uncapped {
-			group.tally.add(n, now)
-		}
 		f.paidTo += shareTime(share, n)
 		if n < due {
 			f.paidTo = max(f.paidTo, now-max(2*floorStep, shareTime(share, smallest)))
 		}
 	}
-	if n < wanted {
-		group.noteHunger(f)
-	}
+	m.noteTurn(s, n, n < wanted)
 	if n > 0 {
 		f.tally.add(n, now)
 		f.lastPaidAt = now

@@ -32,6 +32,7 @@ type kernel struct {
 	expires                 coflow.Time // The agent counts as absent from then on.
 	floor                   lane.Floor
 	floorPorts, cappedPorts [2]floorPort
+	capBuckets              map[capKey]*floorPort
 	setup                   host.Setup // An agent that has had connections leaves this to the next.
 
 	connections    int

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A hold says which of a tenant's flows wait for its cap.
@@ -98,7 +97,7 @@ func (g *Gate) takeFromCaps(now coflow.Time, t *tenant, n coflow.Bytes) {
 func (g *Gate) ChargeCapsForFloor(now coflow.Time, ticket coflow.Ticket, n coflow.Bytes) {
 	t := g.tenant(ticket)
 	t.seenAt, t.department.flooredAt = max(t.seenAt, now), now
-	g.takeFromCaps(now, t, n)
+	g.takeFromCaps(now, t, min(n, t.leastCap.Over(window))) // Any more moved while this agent was away.
 }
 
 // SharesCapWithFloor reports whether a cap has lately held back this gate's grants, and has been charged for the floor.
@@ -108,12 +107,6 @@ func (g *Gate) SharesCapWithFloor(now coflow.Time) bool {
 		at := min(t.heldAt, t.department.flooredAt)
 		return at != 0 && now-at <= lately
 	})
-}
-
-// HasCap reports whether a tenant or its department has one.
-func (g *Gate) HasCap(id coflow.Tenant) bool {
-	terms := g.terms.Tenants.Of(id)
-	return g.terms.Rules.Promises() && policy.LowerCap(terms.Team.Cap.Of(g.terms.Capacity), terms.Department.Bounds.Cap.Of(g.terms.Capacity)) > 0
 }
 
 // refundCaps follows the return of such a grant.
@@ -193,14 +186,6 @@ func (f *Flow) WithinCap(n coflow.Bytes) coflow.Bytes {
 		return 0
 	}
 	return min(n, f.coflow.tenant.leastCap.Over(capFrame))
-}
-
-// LowestCap is that of any tenant or department in the settings, or else the port's capacity.
-func (g *Gate) LowestCap() coflow.Rate {
-	if !g.terms.Rules.Promises() {
-		return g.terms.Capacity
-	}
-	return policy.LowerCap(g.terms.Capacity, g.terms.Tenants.LowestCap(g.terms.Capacity))
 }
 
 func (t *tenant) isAtCap(now coflow.Time) bool {

@@ -1,11 +1,14 @@
 package host
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
+	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
 
 // A connection that lacks one of its agents waits at no gate. Both kernels pay it the floor instead. On a host whose own agent
@@ -32,8 +35,7 @@ type floorFund struct {
 	sharesCap bool // The gate grants from a cap that the floor pays from too.
 }
 
-// Floor is what the kernel may pay. The kernel knows neither tenants nor racks, so the slowest uplink bounds it all, and the lowest
-// cap all that may have one.
+// Floor is what the kernel may pay. The kernel knows no racks, so the slowest uplink bounds it all.
 func (k *Kernel) Floor() lane.Floor {
 	flow, port := gate.FloorLimits(k.terms.Capacity(), k.terms.Rules().Slice)
 	for _, uplink := range []coflow.Rate{k.egress.paths.Uplink.Rate(), k.estimatedUplink} {
@@ -41,14 +43,11 @@ func (k *Kernel) Floor() lane.Floor {
 			port = min(port, half)
 		}
 	}
-	floor := lane.Floor{Flow: flow, Port: port, Capped: k.egress.gate.LowestCap().Over(lane.FloorWindow)}
+	floor := lane.Floor{Flow: flow, Port: port, Caps: k.floorCaps()}
 	for side, p := range k.lanePorts() {
 		unused := k.funds[side].credit + p.held() - p.live
 		floor.Beside[side] = min(port, max(k.roomForFloor()-unused, k.roomForFloor()/8))
-		floor.CappedBeside[side] = floor.Capped
-		if k.funds[side].sharesCap { // The floor would otherwise leave the tenant's other flows nothing.
-			floor.CappedBeside[side] /= 2
-		}
+		floor.SharesCaps[side] = k.funds[side].sharesCap // The floor would otherwise leave the tenant's other flows nothing.
 	}
 	return floor
 }
@@ -86,14 +85,50 @@ func (k *Kernel) FundFloor(now coflow.Time, payer lane.FloorPayer, use lane.Floo
 	}
 }
 
-// HasCap reports whether a tenant's bytes count towards one.
-func (k *Kernel) HasCap(tenant coflow.Tenant) bool { return k.egress.gate.HasCap(tenant) }
-
 // MovedAtFloor charges a tenant's caps for bytes that a connection has moved while it was left to the floor.
 func (k *Kernel) MovedAtFloor(now coflow.Time, t coflow.Ticket, side coflow.Side, n coflow.Bytes) {
-	if n > 0 && k.HasCap(t.Tenant) {
-		k.lanePorts()[side].gate.ChargeCapsForFloor(now, t, min(n, k.Floor().Capped)) // Any more moved while this agent was away.
+	if n > 0 && k.floorCaps().ByTenant[t.Tenant] != nil {
+		t.Weight = cmp.Or(k.terms.Weight(&t), 1)
+		k.lanePorts()[side].gate.ChargeCapsForFloor(now, t, n)
 	}
+}
+
+// capTerms are all that a floor's caps depend on.
+type capTerms struct {
+	tenants  *policy.Tenants
+	capacity coflow.Rate
+}
+
+// floorCaps has every cap in the settings, since any tenant may connect while the agent is absent.
+func (k *Kernel) floorCaps() *lane.Caps {
+	terms := capTerms{k.terms.Tenants(), k.terms.Capacity()}
+	if !k.terms.Rules().Promises() {
+		terms.tenants = nil
+	}
+	if k.caps != nil && terms == k.capTerms {
+		return k.caps
+	}
+	k.caps, k.capTerms = &lane.Caps{ByTenant: map[coflow.Tenant][]lane.Cap{}}, terms
+	lowest := coflow.Rate(math.Inf(1))
+	for _, e := range terms.tenants.Entries() {
+		own := terms.tenants.Of(e.Tenant)
+		team, department := own.Team.Cap.Of(terms.capacity), own.Department.Bounds.Cap.Of(terms.capacity)
+		var caps []lane.Cap
+		if team > 0 {
+			caps = append(caps, lane.Cap{Of: e.Tenant, Most: team.Over(lane.FloorWindow)})
+		}
+		if department > 0 {
+			caps = append(caps, lane.Cap{Of: own.Department.Tenant, Most: department.Over(lane.FloorWindow)})
+		}
+		if caps == nil {
+			continue
+		}
+		k.caps.ByTenant[e.Tenant] = caps
+		if least := policy.LowerCap(team, department); least < lowest {
+			lowest, k.caps.Lowest = least, caps
+		}
+	}
+	return k.caps
 }
 
 // freeRoom is as much of n bytes as a port has room for at once. The gate makes the rest by granting less.

@@ -15,9 +15,23 @@ type Floor struct {
 	Port   coflow.Bytes    // to all, while this host's own agent is absent
 	Beside [2]coflow.Bytes // to all, by side, while that is present, and its gates share the port
 
-	// These two are Port and Beside for all lanes together whose tenants have a cap, or are not known.
-	Capped       coflow.Bytes
-	CappedBeside [2]coflow.Bytes
+	Caps *Caps
+	// SharesCaps says, by side, that a present agent's gate grants from a cap too. The floor then pays only half of each.
+	SharesCaps [2]bool
+}
+
+// A Cap is the most that a Floor pays to one team or department in any FloorWindow, each way.
+type Cap struct {
+	Of   coflow.Tenant
+	Most coflow.Bytes
+}
+
+// Caps never change, so other settings come with another pointer.
+type Caps struct {
+	// ByTenant has each tenant that has a cap, with its own, its department's, or both.
+	ByTenant map[coflow.Tenant][]Cap
+	// Lowest are those of the tenant that may move least. A lane whose tenant is not known counts as that tenant's.
+	Lowest []Cap
 }
 
 // A FloorPayer is the part of a kernel that pays the Floor. While its agent is present, it pays only from funds that the gate has room for.

@@ -53,14 +53,12 @@ func (all *Tenants) Of(id coflow.Tenant) TenantTerms {
 	return TenantTerms{Department: coflow.TenantEntry{Tenant: id}}
 }
 
-// LowestCap returns the lowest cap that any tenant has on a port, or 0 if none has one.
-func (all *Tenants) LowestCap(capacity coflow.Rate) (lowest coflow.Rate) {
-	if all != nil {
-		for _, e := range all.entries {
-			lowest = LowerCap(lowest, e.Bounds.Cap.Of(capacity))
-		}
+// Entries returns the directory's tenants, which the caller must not change.
+func (all *Tenants) Entries() []coflow.TenantEntry {
+	if all == nil {
+		return nil
 	}
-	return lowest
+	return all.entries
 }
 
 // LowerCap returns the lower of two caps, each of which is 0 for none.

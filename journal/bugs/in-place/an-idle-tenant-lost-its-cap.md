@@ -8,6 +8,6 @@
 
 **Cause.** The kernel was given the lowest cap among the tenants that the gates remembered.
 
-**Fix.** The kernel's caps come from the settings.
+**Fix.** The kernel's caps come from the settings, with [a bucket for each](../../decisions/caps-at-the-floor.md#a-bucket-for-each-cap).
 
 **Test.** `TestAnIdleTenantKeepsItsCapWhenItsAgentDies` in `agent/inplace`. Before the fix the tenant had 19% of a port under a cap of 10%.

@@ -1,6 +1,6 @@
 // SPDX-License-Identifier: BSD-3-Clause OR GPL-2.0
 //
-// Addresses and sequence numbers. Package external includes this file, segment.h, tally.h, tcp.h and trickle.h, so generate it too after a change.
+// Addresses and sequence numbers. Package external includes this file, caps.h, segment.h, tally.h, tcp.h and trickle.h, so generate it too after a change.
 
 #pragma once
 

@@ -15,9 +15,8 @@ func (k *Kernel) Heartbeat(until coflow.Time, floor lane.Floor, unheld bool, con
 	terms := &k.agent.Floor
 	atomic.StoreInt64(&terms.Flow, int64(floor.Flow))
 	atomic.StoreInt64(&terms.Port, int64(floor.Port))
-	atomic.StoreInt64(&terms.Capped, int64(floor.Capped))
+	atomic.StoreUint64(&terms.SharesCaps, bit[uint64](floor.SharesCaps[coflow.Egress])|bit[uint64](floor.SharesCaps[coflow.Ingress])<<coflow.Ingress)
 	for side, most := range floor.Beside {
-		atomic.StoreInt64(&k.agent.CappedPorts[side].Beside, int64(floor.CappedBeside[side]))
 		atomic.StoreInt64(&k.agent.FloorPorts[side].Beside, int64(most))
 	}
 	atomic.StoreUint32(&k.agent.Connections, uint32(connections))
@@ -51,11 +50,6 @@ func (k *Kernel) FundFloor(side coflow.Side, n coflow.Bytes) {
 // LeaveToFloor has the kernel pay the connection the floor from some time on, as if this agent were absent. 0 undoes that.
 func (c *Conn) LeaveToFloor(from coflow.Time) {
 	atomic.StoreUint64(&c.slot.Lanes.FloorFrom, uint64(from))
-}
-
-// SetCapped says whether the connection's tenant has a cap. Until the first call the floor assumes so.
-func (c *Conn) SetCapped(capped bool) {
-	atomic.StoreUint32(&c.slot.Lanes.Uncapped, bit[uint32](!capped))
 }
 
 // floorUntil is that of lane.State.

@@ -33,9 +33,9 @@ func (g Guests) close() {
 // A Lodging is what guests may use.
 type Lodging struct {
 	Pins string
-	// Maps are "slot_numbers", whose keys are the connections that are held here, "cluster" and "agents".
+	// Maps are "slot_numbers", whose keys are the connections that are held here, "cluster", "agents" and those of caps.h.
 	Maps map[string]*ebpf.Map
-	// Offsets say where the value of "agents" has its fields. The secret is 0 once the programs have retired. The floor's tallies
+	// Offsets say where the value of "agents" has its fields. The secret is 0 once the programs have retired. The floor's tally
 	// and its total are those of the egress port, and the ingress port's lie one stride further on.
 	Offsets map[string]uintptr
 }
@@ -43,16 +43,15 @@ type Lodging struct {
 // Lodging may run beside other calls.
 func (k *Kernel) Lodging() Lodging {
 	maps := map[string]*ebpf.Map{}
-	for _, name := range []string{"slot_numbers", "cluster", "agents"} {
+	for _, name := range append([]string{"slot_numbers", "cluster", "agents"}, capMaps...) {
 		maps[name] = k.loaded.Maps[name]
 	}
 	return Lodging{Pins: k.pins, Maps: maps, Offsets: map[string]uintptr{
-		"secret_at":       unsafe.Offsetof(k.agent.Secret),
-		"unheld_at":       unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld),
-		"tally_at":        unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Tally),
-		"capped_tally_at": unsafe.Offsetof(k.agent.CappedPorts) + unsafe.Offsetof(k.agent.CappedPorts[0].Tally),
-		"paid_at":         unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Paid),
-		"floor_stride":    unsafe.Sizeof(k.agent.FloorPorts[0]),
+		"secret_at":    unsafe.Offsetof(k.agent.Secret),
+		"unheld_at":    unsafe.Offsetof(k.agent.Floor) + unsafe.Offsetof(k.agent.Floor.Unheld),
+		"tally_at":     unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Tally),
+		"paid_at":      unsafe.Offsetof(k.agent.FloorPorts) + unsafe.Offsetof(k.agent.FloorPorts[0].Paid),
+		"floor_stride": unsafe.Sizeof(k.agent.FloorPorts[0]),
 	}}
 }
 

@@ -92,6 +92,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	__u32 room = now > agent->expires && !is_reserved ? FIRST_REQUEST : 0;
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
 	begin_lanes(slot, ack, peer_seq);
+	slot->lanes.tenant = tenant_of(namespace, s->tuple.local, cgroup, user);
 	slot->lanes.limit[SEND] += room;
 	slot->lanes.limit[CREDIT] += room;
 	slot->trickled_until = now + SECOND + FLOOR_DEPTH;

@@ -58,11 +58,11 @@ type bpfAgent struct {
 	LendsUntil uint64
 	Expires    uint64
 	Floor      struct {
-		_      structs.HostLayout
-		Flow   int64
-		Port   int64
-		Capped int64
-		Unheld uint64
+		_          structs.HostLayout
+		Flow       int64
+		Port       int64
+		SharesCaps uint64
+		Unheld     uint64
 	}
 	FloorPorts [2]struct {
 		_          structs.HostLayout
@@ -125,6 +125,35 @@ type bpfBudget struct {
 	First       uint32
 	UrgentRoom  int64
 	MostGranted [256]int64
+}
+
+type bpfCap struct {
+	_      structs.HostLayout
+	Whole  int64
+	Bucket uint32
+	Unused uint32
+}
+
+type bpfCapBucket struct {
+	_   structs.HostLayout
+	All struct {
+		_          structs.HostLayout
+		Tally      [64]uint64
+		Paid       int64
+		FundedTo   int64
+		Collected  int64
+		Beside     int64
+		PaidTo     int64
+		Period     uint64
+		Hungry     uint32
+		WereHungry uint32
+	}
+	ExternalTally [64]uint64
+}
+
+type bpfCaps struct {
+	_      structs.HostLayout
+	Levels [2]bpfCap
 }
 
 type bpfEndpoint struct {
@@ -204,9 +233,10 @@ type bpfLanes struct {
 	TheirOwner    uint64
 	TheirLabel    uint64
 	Label         uint32
-	Uncapped      uint32
+	Tenant        uint32
 	ServedAt      [3]uint32
-	Unused        uint32
+	CapBinds      [2]uint8
+	_             [2]byte
 	FloorFrom     uint64
 	FloorPaidAt   [3]uint64
 	ExpiredAt     uint64
@@ -267,6 +297,30 @@ type bpfOwnerFlag uint32
 const (
 	bpfOwnerFlagOWNER_ENDS bpfOwnerFlag = 1
 )
+
+type bpfOwnerKey struct {
+	_       structs.HostLayout
+	Number  uint64
+	Address [4]uint32
+	Kind    bpfOwnerKind
+	Unused  uint32
+}
+
+type bpfOwnerKind uint32
+
+const (
+	bpfOwnerKindPOD_OWNER    bpfOwnerKind = 0
+	bpfOwnerKindCGROUP_OWNER bpfOwnerKind = 1
+	bpfOwnerKindUSER_OWNER   bpfOwnerKind = 2
+)
+
+type bpfOwnerRules struct {
+	_             structs.HostLayout
+	HostNamespace uint64
+	NewestCgroup  uint64
+	DefaultTenant uint32
+	Unused        uint32
+}
 
 type bpfProgress uint32
 
@@ -422,6 +476,13 @@ type bpfTally struct {
 	Words  [256]uint64
 }
 
+type bpfTenant uint32
+
+const (
+	bpfTenantUNKNOWN_TENANT bpfTenant = 0
+	bpfTenantFIRST_TENANT   bpfTenant = 2
+)
+
 type bpfTerms struct {
 	_          structs.HostLayout
 	Rank       bpfRank
@@ -459,6 +520,10 @@ const (
 const (
 	bpfMapAgents       = "agents"
 	bpfMapBell         = "bell"
+	bpfMapCapBuckets   = "cap_buckets"
+	bpfMapCapOwners    = "cap_owners"
+	bpfMapCapRules     = "cap_rules"
+	bpfMapCapTerms     = "cap_terms"
 	bpfMapCluster      = "cluster"
 	bpfMapFloorTallies = "floor_tallies"
 	bpfMapInterfaces   = "interfaces"
@@ -555,6 +620,10 @@ type bpfProgramSpecs struct {
 type bpfMapSpecs struct {
 	Agents       *ebpf.MapSpec `ebpf:"agents"`
 	Bell         *ebpf.MapSpec `ebpf:"bell"`
+	CapBuckets   *ebpf.MapSpec `ebpf:"cap_buckets"`
+	CapOwners    *ebpf.MapSpec `ebpf:"cap_owners"`
+	CapRules     *ebpf.MapSpec `ebpf:"cap_rules"`
+	CapTerms     *ebpf.MapSpec `ebpf:"cap_terms"`
 	Cluster      *ebpf.MapSpec `ebpf:"cluster"`
 	FloorTallies *ebpf.MapSpec `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.MapSpec `ebpf:"interfaces"`
@@ -595,6 +664,10 @@ func (o *bpfObjects) Close() error {
 type bpfMaps struct {
 	Agents       *ebpf.Map `ebpf:"agents"`
 	Bell         *ebpf.Map `ebpf:"bell"`
+	CapBuckets   *ebpf.Map `ebpf:"cap_buckets"`
+	CapOwners    *ebpf.Map `ebpf:"cap_owners"`
+	CapRules     *ebpf.Map `ebpf:"cap_rules"`
+	CapTerms     *ebpf.Map `ebpf:"cap_terms"`
 	Cluster      *ebpf.Map `ebpf:"cluster"`
 	FloorTallies *ebpf.Map `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.Map `ebpf:"interfaces"`
@@ -611,6 +684,10 @@ func (m *bpfMaps) Close() error {
 	return _BpfClose(
 		m.Agents,
 		m.Bell,
+		m.CapBuckets,
+		m.CapOwners,
+		m.CapRules,
+		m.CapTerms,
 		m.Cluster,
 		m.FloorTallies,
 		m.Interfaces,

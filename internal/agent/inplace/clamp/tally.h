@@ -10,6 +10,15 @@
 #define FLOOR_WINDOW (100 * MILLISECOND)
 #define TALLY_SHIFT 40 // The bits of a tally's word above this number its tick, and the others count bytes.
 
+// This is what the floor has paid on a port, or within a cap there. It is explained in floor.h.
+struct floor_port {
+	__u64 tally[PORT_TICKS];
+	__s64 paid, funded_to, collected; // These are totals since the maps were made.
+	__s64 beside, paid_to;
+	__u64 period;
+	__u32 hungry, were_hungry; // These count lanes in that period, and in the one before.
+};
+
 // A tally has a word for each of its last few ticks, which together last one tick longer than a window.
 static __always_inline __u64 tick_at(__u64 now, int ticks) { return now / (FLOOR_WINDOW / (ticks - 1) + 1); }
 

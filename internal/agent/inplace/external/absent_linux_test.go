@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -39,10 +40,9 @@ func (b *testbed) fetchLarge(user int) time.Duration {
 	return b.together(1, func() error { return b.client(user).get(large) })
 }
 
-// XF1. A user whom no agent has seen may be of any tenant, and so does share the cap.
+// XF1. No agent has seen the other tenant's user.
 func TestACapLowersNoOtherTenantsFloor(t *testing.T) {
 	b := newTestbed(t, setup{})
-	b.together(1, func() error { return b.client(bi).get(coflow.KB) })
 	b.killAgentUnderLowCap()
 	b.await("a download was faster than the cap", func() bool { return b.fetchLarge(bi) <= lowCap.Time(large/2) })
 }
@@ -50,8 +50,10 @@ func TestACapLowersNoOtherTenantsFloor(t *testing.T) {
 func TestADeadAgentsHostKeepsItsCapAlsoForANewUser(t *testing.T) {
 	const size = 200 * coflow.KB
 	b := newTestbed(t, setup{})
+	const ofDefaultTenant = bi + 1
+	b.apply(fmt.Sprintf("[tenants.%s]\ncap = '%s'", cluster.DefaultTenant, must(config.Rate(lowCap).MarshalText())), false)
 	b.killAgentUnderLowCap()
-	for _, user := range []int{etl, bi} {
+	for _, user := range []int{etl, ofDefaultTenant} {
 		if took := b.together(1, func() error { return b.client(user).get(size) }); took < lowCap.Time(size/2) {
 			b.Errorf("user %d took only %v", user, took)
 		}

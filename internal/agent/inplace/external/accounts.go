@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
@@ -253,13 +254,11 @@ func (a *Account) Billed() coflow.Bytes { return coflow.Bytes(atomic.LoadUint64(
 // SetBilled notes how many of the delivered bytes need no more billing.
 func (a *Account) SetBilled(n coflow.Bytes) { atomic.StoreUint64(&a.shared.Billed, uint64(n)) }
 
-// SetCapped says whether the owner's tenant has a cap. Until the first call the floor assumes so.
-func (a *Account) SetCapped(capped bool) {
-	var isUncapped uint64
-	if !capped {
-		isUncapped = 1
+// SetTenant says whose caps bound the account's floor. Account 0 may be any tenant's, and so stays unknown.
+func (a *Account) SetTenant(t coflow.Tenant) {
+	if a.Number != 0 {
+		atomic.StoreUint64(&a.shared.Tenant, uint64(clamp.TenantName(t)))
 	}
-	atomic.StoreUint64(&a.shared.IsUncapped, isUncapped)
 }
 
 // Retire has an idle account's connections open another when they next move. Packets that are under way may still add to it.
@@ -283,6 +282,5 @@ func (a *Account) IsRetired() bool { return stateOf(a.shared) == bpfAccountState
 func (k *Kernel) Free(a *Account) {
 	delete(k.accounts, a.Number)
 	clearPurses(a.shared)
-	a.SetCapped(true)
 	atomic.StoreUint32(&a.shared.State, uint32(bpfAccountStateFREE))
 }

@@ -162,12 +162,11 @@ func removePins(directory string) (err error) {
 	return err
 }
 
-// Heartbeat says that the agent deals windows until some time. From then on the kernel pays the floor's Port and
-// Capped, less what it pays to other connections.
+// Heartbeat says that the agent deals windows until some time. From then on the kernel pays the floor's Port,
+// less what it pays to other connections.
 func (k *Kernel) Heartbeat(until coflow.Time, capacity coflow.Rate, floor lane.Floor) {
 	atomic.StoreUint32(&k.terms.Rate, uint32(max(capacity.Over(time.Millisecond), 1)))
 	atomic.StoreUint64(&k.terms.Floor, uint64(floor.Port))
-	atomic.StoreUint64(&k.terms.Capped, uint64(floor.Capped))
 	atomic.StoreUint64(&k.terms.Expires, uint64(until))
 }
 

@@ -21,7 +21,7 @@ type bpfAccount struct {
 	Generation uint32
 	Delivered  uint64
 	Billed     uint64
-	IsUncapped uint64
+	Tenant     uint64
 	Purses     [2]bpfPurse
 }
 
@@ -33,6 +33,33 @@ const (
 	bpfAccountStateOPEN    bpfAccountState = 2
 	bpfAccountStateRETIRED bpfAccountState = 3
 )
+
+type bpfCapBucket struct {
+	_   structs.HostLayout
+	All struct {
+		_          structs.HostLayout
+		Tally      [64]uint64
+		Paid       int64
+		FundedTo   int64
+		Collected  int64
+		Beside     int64
+		PaidTo     int64
+		Period     uint64
+		Hungry     uint32
+		WereHungry uint32
+	}
+	ExternalTally [64]uint64
+}
+
+type bpfCaps struct {
+	_      structs.HostLayout
+	Levels [2]struct {
+		_      structs.HostLayout
+		Whole  int64
+		Bucket uint32
+		Unused uint32
+	}
+}
 
 type bpfConnection struct {
 	_       structs.HostLayout
@@ -83,6 +110,22 @@ type bpfOwner struct {
 	Cgroup    uint64
 	User      uint32
 	Unused    uint32
+}
+
+type bpfOwnerKey struct {
+	_       structs.HostLayout
+	Number  uint64
+	Address [4]uint32
+	Kind    uint32
+	Unused  uint32
+}
+
+type bpfOwnerRules struct {
+	_             structs.HostLayout
+	HostNamespace uint64
+	NewestCgroup  uint64
+	DefaultTenant uint32
+	Unused        uint32
 }
 
 type bpfPortRanges struct {
@@ -144,6 +187,10 @@ type bpfWaiter struct {
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
 	bpfMapAgents              = "agents"
+	bpfMapCapBuckets          = "cap_buckets"
+	bpfMapCapOwners           = "cap_owners"
+	bpfMapCapRules            = "cap_rules"
+	bpfMapCapTerms            = "cap_terms"
 	bpfMapCluster             = "cluster"
 	bpfMapExternalAccounts    = "external_accounts"
 	bpfMapExternalConnections = "external_connections"
@@ -157,12 +204,12 @@ const (
 	bpfProgOnIngress          = "on_ingress"
 	bpfProgOnIngressIp        = "on_ingress_ip"
 	bpfProgServe              = "serve"
-	bpfVarCappedTallyAt       = "capped_tally_at"
 	bpfVarFloorStride         = "floor_stride"
 	bpfVarPaidAt              = "paid_at"
 	bpfVarSecretAt            = "secret_at"
 	bpfVarTallyAt             = "tally_at"
 	bpfVarUnheldAt            = "unheld_at"
+	bpfVarUnusedAt            = "unused_at"
 )
 
 // loadBpf returns the embedded CollectionSpec for bpf.
@@ -219,6 +266,10 @@ type bpfProgramSpecs struct {
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfMapSpecs struct {
 	Agents              *ebpf.MapSpec `ebpf:"agents"`
+	CapBuckets          *ebpf.MapSpec `ebpf:"cap_buckets"`
+	CapOwners           *ebpf.MapSpec `ebpf:"cap_owners"`
+	CapRules            *ebpf.MapSpec `ebpf:"cap_rules"`
+	CapTerms            *ebpf.MapSpec `ebpf:"cap_terms"`
 	Cluster             *ebpf.MapSpec `ebpf:"cluster"`
 	ExternalAccounts    *ebpf.MapSpec `ebpf:"external_accounts"`
 	ExternalConnections *ebpf.MapSpec `ebpf:"external_connections"`
@@ -233,12 +284,12 @@ type bpfMapSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfVariableSpecs struct {
-	CappedTallyAt *ebpf.VariableSpec `ebpf:"capped_tally_at"`
-	FloorStride   *ebpf.VariableSpec `ebpf:"floor_stride"`
-	PaidAt        *ebpf.VariableSpec `ebpf:"paid_at"`
-	SecretAt      *ebpf.VariableSpec `ebpf:"secret_at"`
-	TallyAt       *ebpf.VariableSpec `ebpf:"tally_at"`
-	UnheldAt      *ebpf.VariableSpec `ebpf:"unheld_at"`
+	FloorStride *ebpf.VariableSpec `ebpf:"floor_stride"`
+	PaidAt      *ebpf.VariableSpec `ebpf:"paid_at"`
+	SecretAt    *ebpf.VariableSpec `ebpf:"secret_at"`
+	TallyAt     *ebpf.VariableSpec `ebpf:"tally_at"`
+	UnheldAt    *ebpf.VariableSpec `ebpf:"unheld_at"`
+	UnusedAt    *ebpf.VariableSpec `ebpf:"unused_at"`
 }
 
 // bpfObjects contains all objects after they have been loaded into the kernel.
@@ -262,6 +313,10 @@ func (o *bpfObjects) Close() error {
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfMaps struct {
 	Agents              *ebpf.Map `ebpf:"agents"`
+	CapBuckets          *ebpf.Map `ebpf:"cap_buckets"`
+	CapOwners           *ebpf.Map `ebpf:"cap_owners"`
+	CapRules            *ebpf.Map `ebpf:"cap_rules"`
+	CapTerms            *ebpf.Map `ebpf:"cap_terms"`
 	Cluster             *ebpf.Map `ebpf:"cluster"`
 	ExternalAccounts    *ebpf.Map `ebpf:"external_accounts"`
 	ExternalConnections *ebpf.Map `ebpf:"external_connections"`
@@ -275,6 +330,10 @@ type bpfMaps struct {
 func (m *bpfMaps) Close() error {
 	return _BpfClose(
 		m.Agents,
+		m.CapBuckets,
+		m.CapOwners,
+		m.CapRules,
+		m.CapTerms,
 		m.Cluster,
 		m.ExternalAccounts,
 		m.ExternalConnections,
@@ -290,12 +349,12 @@ func (m *bpfMaps) Close() error {
 //
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfVariables struct {
-	CappedTallyAt *ebpf.Variable `ebpf:"capped_tally_at"`
-	FloorStride   *ebpf.Variable `ebpf:"floor_stride"`
-	PaidAt        *ebpf.Variable `ebpf:"paid_at"`
-	SecretAt      *ebpf.Variable `ebpf:"secret_at"`
-	TallyAt       *ebpf.Variable `ebpf:"tally_at"`
-	UnheldAt      *ebpf.Variable `ebpf:"unheld_at"`
+	FloorStride *ebpf.Variable `ebpf:"floor_stride"`
+	PaidAt      *ebpf.Variable `ebpf:"paid_at"`
+	SecretAt    *ebpf.Variable `ebpf:"secret_at"`
+	TallyAt     *ebpf.Variable `ebpf:"tally_at"`
+	UnheldAt    *ebpf.Variable `ebpf:"unheld_at"`
+	UnusedAt    *ebpf.Variable `ebpf:"unused_at"`
 }
 
 // bpfPrograms contains all programs after they have been loaded into the kernel.
