@@ -83,6 +83,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [One cursor gives each byte one owner](decisions/one-cursor.md)
 - 2027-01-10 [Attaching on Linux 6.1](decisions/linux-6.1.md)
 - 2027-01-10 [A dead agent is no worse than an expired lease](decisions/a-dead-agent-is-an-expired-lease.md)
+- 2027-01-10 [A server's kernel guards its own port](decisions/a-server-guards-its-port.md)
 - 2027-01-10 [Caps at the floor](decisions/caps-at-the-floor.md)
 - 2027-01-10 [Hosts with no agent](decisions/hosts-with-no-agent.md)
 - 2027-01-10 [Idle connections doze](decisions/idle-connections-doze.md)

@@ -295,7 +295,7 @@ func (m *machine) payFloor(s *socket, stage lane.Stage) {
 
 	ahead := min(shareOver(share, floorAhead), mostReach)
 	if stage == lane.Credit && !s.inBand {
-		ahead = min(ahead, whole/coflow.Bytes(max(k.connections, 1))/8+min(lately, 2*segment))
+		ahead = min(ahead, whole/coflow.Bytes(max(k.connections, 1))/8+min(lately, 2*segment), segment+s.moved/2)
 	}
 	if stage == lane.Ask && now+floorAhead-max(f.paidTo, m.floorBegins(s)) < shareTime(share, min(to-from, segment)) {
 		m.noteTurn(s, 0, true)

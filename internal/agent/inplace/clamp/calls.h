@@ -42,29 +42,23 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 	bool is_new = !slot->mss && slot->mode == WATCHED;
 	if (tp) {
 		__u32 state = sk->state;
-		__u32 ack = tp->snd_una;
 		if (is_new) {
-			slot->ack_and_edge = (__u64)ack << 32 | ack;
-			slot->written = slot->sent = ack - 1;
-			slot->peer_seq = slot->read = tp->copied_seq;
-		}
-		record_unlocked(slot, tp, sk);
-		record_ack(slot, ack, ack + tp->snd_wnd);
-		if (is_new)
-			begin_lanes(slot, slot->sent, slot->peer_seq);
-		if (is_new)
-			slot->user = ((struct sock *)tp)->sk_uid.val;
-		if (is_new || slot->mss)
-			measure(slot, tp);
-		record_ready(slot);
-		if (is_new)
-			slot->obstacle = obstacle_to_adoption(tp, &slot->interface);
-		else
+			begin_watching(slot, tp, sk);
+		} else {
+			__u32 ack = tp->snd_una;
+			record_unlocked(slot, tp, sk);
+			record_ack(slot, ack, ack + tp->snd_wnd);
+			if (slot->mss)
+				measure(slot, tp);
+			record_ready(slot);
 			review_obstacle(slot, tp);
+		}
 		if (state == BPF_TCP_FIN_WAIT2 || (is_new && is_shut_for_writing(state) && after(slot->sent, slot->written)))
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
 		if (!is_new || tag_socket(sk, slot, number))
 			describe(&info, tp);
+		else // A guard is taking the socket just now.
+			info.handshaking = true;
 	}
 	bpf_sk_release(sk);
 	bpf_skb_store_bytes(skb, ETH_HLEN, &info, sizeof info, 0);

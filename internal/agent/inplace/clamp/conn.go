@@ -44,7 +44,7 @@ type Conn struct {
 // Find returns the connection in a slot that the kernel or an earlier process has taken. It returns each one once.
 func (k *Kernel) Find(number uint32) *Conn {
 	s := &k.slots[number]
-	if k.known[number] || atomic.LoadUint32(&s.Taken) == 0 || s.Tuple == (bpfTuple{}) {
+	if k.known[number] || !takeOver(s) || s.Tuple == (bpfTuple{}) {
 		return nil
 	}
 	if atomic.LoadUint32(&s.Mss) == 0 && clock.Now() < time.Duration(s.Lanes.FloorPaidAt[0])+handshakeTime {
@@ -70,14 +70,11 @@ func (k *Kernel) FindAll() (conns []*Conn) {
 	return conns
 }
 
-// Adopt starts to watch a connected socket, unless the kernel has intercepted it. An earlier Conn with the same addresses
+// Adopt starts to watch a connected socket, unless the kernel holds it already. An earlier Conn with the same addresses
 // must be Gone. If the connection cannot be held, the error is or wraps an Obstacle, and nothing has touched it.
 func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
-	numbers := k.loaded.Maps["slot_numbers"]
-	if number, found := lookUp[bpfTuple, uint32](numbers, t.key()); found {
-		if intercepted := k.Find(number); intercepted != nil {
-			return intercepted, nil
-		}
+	if held := k.findByTuple(t); held != nil {
+		return held, nil
 	}
 	number, err := k.takeSlot()
 	if err != nil {
@@ -94,16 +91,26 @@ func (k *Kernel) Adopt(t Tuple) (*Conn, error) {
 		err = c.Obstacle()
 	}
 	if err == nil {
-		err = put(numbers, t.key(), &number)
+		err = put(k.loaded.Maps["slot_numbers"], t.key(), &number)
 	}
 	if err == nil { // Packets may have passed, or the connection may have ended, before the kernel knew the slot.
 		_, err = c.inspect()
 	}
 	if err != nil {
 		c.Free()
+		if guarded := k.findByTuple(t); guarded != nil { // The kernel has been quicker.
+			return guarded, nil
+		}
 		return nil, err
 	}
 	return c, nil
+}
+
+func (k *Kernel) findByTuple(t Tuple) *Conn {
+	if number, found := lookUp[bpfTuple, uint32](k.loaded.Maps["slot_numbers"], t.key()); found {
+		return k.Find(number)
+	}
+	return nil
 }
 
 // takeSlot goes round the table, so that no packet still has the slot's last connection in hand.

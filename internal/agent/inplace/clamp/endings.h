@@ -6,7 +6,7 @@
 #pragma once
 
 #include "../../tunnel/deaths/dying.h"
-#include "path.h"
+#include "guard.h"
 
 #define SHUT_BOTH_WAYS 3
 
@@ -86,7 +86,7 @@ SEC("tp_btf/tcp_destroy_sock") int on_destroy(__u64 *arguments)
 	__u32 number;
 	struct sock *sk = (void *)arguments[0];
 	struct slot *slot = slot_of(sk, &number);
-	if (!slot)
+	if (!slot || free_unseen(slot, number))
 		return 0;
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	if (tp && !(slot->events & (GONE | WRITES_SHUT | FIN_SENT))) // on_state was skipped, and no packet may have shown the last write.

@@ -59,11 +59,20 @@ static __always_inline void notice_signature(struct __sk_buff *skb, struct segme
 		slot->obstacle = SIGNED;
 }
 
-// runs_free reports whether the agent has let the connection go, or none has taken it up on a host that needs none.
+// is_plausible applies TCP's own tests, so that a forged segment cannot come back as one that the agent repeats.
+static __always_inline bool is_plausible(struct segment *s, __u32 sent, struct tcp_sock *tp)
+{
+	__u32 seq = bpf_ntohl(s->tcp.seq);
+	__u32 reach = tp->rcv_wnd + 65536;
+	return !after(bpf_ntohl(s->tcp.ack), sent) && !after(seq, tp->rcv_nxt + reach) && !after(tp->rcv_nxt - reach, seq);
+}
+
+// runs_free reports whether the agent has let the connection go, its guard has lapsed, or no agent has taken it up on a host that needs none.
 static __always_inline bool runs_free(struct slot *slot)
 {
 	struct agent *agent = slot->lanes.their_key || slot->events & RESERVED ? NULL : find_agent();
-	return slot->lanes.let_go || (agent && agent->floor.unheld && bpf_ktime_get_ns() > agent->expires);
+	bool has_lapsed = (slot->events & (GUARDED | GUARD_LAPSED)) == (GUARDED | GUARD_LAPSED);
+	return slot->lanes.let_go || has_lapsed || (agent && agent->floor.unheld && bpf_ktime_get_ns() > agent->expires);
 }
 
 // is_limited reports whether a program may alter or refuse the connection's segments.

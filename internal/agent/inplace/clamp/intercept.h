@@ -9,7 +9,8 @@
 #include "window.h"
 
 #define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
-#define FIRST_REQUEST 4096 // With no agent, a new connection may move this much at once.
+// With no agent, TCP is shown so much room at first. That grants nothing, but has TCP try its request at once, and the floor then pays.
+#define FIRST_REQUEST 4096
 #define TWINS_WITHIN (100 * MILLISECOND)
 
 // take_slot goes round the table as the agent does, so that a slot rests for as long as possible after it is freed.
@@ -18,20 +19,39 @@ static __always_inline struct slot *take_slot(struct agent *agent, __u32 *number
 	for (int try = 0; try < 256; try++) {
 		*number = __sync_fetch_and_add(&agent->next_slot, 1) * STRIDE % MAX_CONNS;
 		struct slot *slot = bpf_map_lookup_elem(&slots, number);
-		if (slot && !__sync_val_compare_and_swap(&slot->taken, 0, 1))
+		if (slot && !__sync_val_compare_and_swap(&slot->taken, FREE_SLOT, TAKEN_SLOT))
 			return slot;
 	}
 	return NULL;
 }
 
+// tag_socket decides between a guard and the agent, who may both be taking a slot for one socket. The first to come keeps it.
 static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, __u32 number)
 {
-	struct tag *tag = bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
+	__u64 *tag = bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
 	if (!tag)
 		return false;
-	tag->number = number;
-	tag->generation = ++slot->generation;
-	return true;
+	__u64 was = FRESH(*tag), generation = ++slot->generation;
+	struct slot *rival = slot_at(was);
+	if (rival && rival->generation == was >> 32 && (rival->events | slot->events) & GUARDED && !(rival->events & GONE) && was)
+		return false;
+	return __sync_bool_compare_and_swap(tag, was, generation << 32 | number);
+}
+
+// begin_watching takes up a socket at any point of its life. No other program sees the slot yet.
+static __always_inline void begin_watching(struct slot *slot, struct tcp_sock *tp, struct bpf_sock *sk)
+{
+	__u32 ack = tp->snd_una;
+	slot->ack_and_edge = (__u64)ack << 32 | ack;
+	slot->written = slot->sent = ack - 1;
+	slot->peer_seq = slot->read = tp->copied_seq;
+	record_unlocked(slot, tp, sk);
+	record_ack(slot, ack, ack + tp->snd_wnd);
+	begin_lanes(slot, slot->sent, slot->peer_seq);
+	slot->user = ((struct sock *)tp)->sk_uid.val;
+	measure(slot, tp);
+	record_ready(slot);
+	slot->obstacle = obstacle_to_adoption(tp, &slot->interface);
 }
 
 // is_twin reports whether a SYN-ACK is the plain one behind a named copy, which TCP may be taking on another core just now.
@@ -63,15 +83,17 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 		note_server(skb, agent, s, sk);
 	answers = answers && (is_reserved || classify_server(agent, &s->tuple, server_of(sk)) == LISTED_SERVER);
 	answers = answers && !obstacle_in_segment(skb, s) && !obstacle_now(tp, &interface);
+	__u32 first_sent = tp ? tp->snd_una + 1 : 0; // A SYN may have bytes, which this SYN-ACK acknowledges too.
 	__u64 namespace = tp ? namespace_of(tp) : 0;
 	__u32 user = tp ? ((struct sock *)tp)->sk_uid.val : 0;
 	__u64 cgroup = tp ? cgroup_of((struct sock *)tp) : 0;
-	__u32 number;
+	__u64 now = bpf_ktime_get_ns();
+	__u32 number, room = now > agent->expires && !is_reserved ? FIRST_REQUEST : 0;
 	struct slot *former = answers ? find_slot(&s->tuple, &number) : NULL;
 	if (former && is_twin(former, s)) {
 		bpf_sk_release(sk);
 		if (is_limited(former))
-			lower_window(skb, s, most(since(former->lanes.limit[SEND], ack), 0));
+			lower_window(skb, s, most(since(former->lanes.limit[SEND], ack), room));
 		return;
 	}
 	if (former) // TCP did not take the SYN-ACK before this one.
@@ -88,13 +110,9 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 		return;
 	}
 
-	__u64 now = bpf_ktime_get_ns();
-	__u32 room = now > agent->expires && !is_reserved ? FIRST_REQUEST : 0;
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
 	begin_lanes(slot, ack, peer_seq);
 	slot->lanes.tenant = tenant_of(namespace, s->tuple.local, cgroup, user);
-	slot->lanes.limit[SEND] += room;
-	slot->lanes.limit[CREDIT] += room;
 	slot->trickled_until = now + SECOND + FLOOR_DEPTH;
 	slot->ack_and_edge = (__u64)(ack + bpf_ntohs(s->tcp.window)) << 32 | ack;
 	slot->written = slot->sent = ack;
@@ -106,7 +124,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->namespace = namespace;
 	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;
-	slot->first[EGRESS] = ack;
+	slot->first[EGRESS] = first_sent;
 	slot->first[INGRESS] = peer_seq;
 	slot->mode = BOTH_WAYS;
 	slot->user = user;

@@ -178,6 +178,8 @@ const (
 	bpfEventURGENT       bpfEvent = 512
 	bpfEventRESET_CAME   bpfEvent = 1024
 	bpfEventFIN_TAKEN    bpfEvent = 2048
+	bpfEventGUARDED      bpfEvent = 65536
+	bpfEventGUARD_LAPSED bpfEvent = 131072
 )
 
 type bpfHeld uint32
@@ -469,6 +471,15 @@ type bpfTag struct {
 	Number     uint32
 	Generation uint32
 }
+
+type bpfTaken uint32
+
+const (
+	bpfTakenFREE_SLOT     bpfTaken = 0
+	bpfTakenTAKEN_SLOT    bpfTaken = 1
+	bpfTakenUNSEEN_SLOT   bpfTaken = 2
+	bpfTakenCHANGING_SLOT bpfTaken = 3
+)
 
 type bpfTally struct {
 	_      structs.HostLayout

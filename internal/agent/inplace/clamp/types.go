@@ -31,7 +31,7 @@ const (
 	BothWays = Mode(bpfModeBOTH_WAYS) // Both are limited.
 )
 
-// Events are what has happened to a connection. Only Reserved is ever taken back.
+// Events are what has happened to a connection. Only Reserved and those of a guard are ever taken back.
 type Events uint32
 
 // The events.
@@ -39,12 +39,14 @@ const (
 	Shut        = Events(bpfEventWRITES_SHUT) // The program can write no more, although its FIN may have yet to leave.
 	FinSent     = Events(bpfEventFIN_SENT)
 	FinSeen     = Events(bpfEventFIN_SEEN)
-	Gone        = Events(bpfEventGONE)        // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.
-	Abandoned   = Events(bpfEventABANDONED)   // It is Gone, and its program has closed the socket too.
-	Intercepted = Events(bpfEventINTERCEPTED) // This host opened it to a listed port, and the kernel has held it both ways from the start.
-	Reserved    = Events(bpfEventRESERVED)    // See Reserve.
-	WriterDied  = Events(bpfEventWRITER_DIED) // It was Shut by the end of a process that was killed, or has failed.
-	Urgent      = Events(bpfEventURGENT)      // Urgent data has passed, either way.
+	Gone        = Events(bpfEventGONE)         // The connection has ended, by a close, a reset or a time-out. Its program may still read what had arrived.
+	Abandoned   = Events(bpfEventABANDONED)    // It is Gone, and its program has closed the socket too.
+	Intercepted = Events(bpfEventINTERCEPTED)  // This host opened it to a listed port, and the kernel has held it both ways from the start.
+	Reserved    = Events(bpfEventRESERVED)     // See Reserve.
+	Guarded     = Events(bpfEventGUARDED)      // This host is its server, and the kernel holds it both ways although it has no claim.
+	GuardLapsed = Events(bpfEventGUARD_LAPSED) // It was Guarded, and now runs free.
+	WriterDied  = Events(bpfEventWRITER_DIED)  // It was Shut by the end of a process that was killed, or has failed.
+	Urgent      = Events(bpfEventURGENT)       // Urgent data has passed, either way.
 	resetCame   = Events(bpfEventRESET_CAME)
 	ReadsHidden = Events(bpfEventREADS_HIDDEN) // A layer above TCP, such as Multipath or the kernel's TLS, takes bytes from the socket before the program does.
 )
