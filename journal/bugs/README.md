@@ -168,6 +168,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Connections in place
 
+- 2027-01-10 [Short connections passed their cap while the agent was down (ZK15)](in-place/short-connections-passed-the-cap.md)
 - 2027-01-10 [New connections overran a server's port while either agent was down (ZR3, ZR5)](in-place/a-dead-agents-port-had-no-limit.md)
 - 2027-01-10 [Enforcing again stalled a sound host (ZK9)](in-place/unheld-grants-outlived-the-off-switch.md)
 - 2027-01-10 [A restarted agent granted its whole port while its kernel still paid the floor (ZR7)](in-place/a-slow-start-had-two-payers.md)

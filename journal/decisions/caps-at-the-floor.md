@@ -55,7 +55,7 @@ The second option above had been refused because a new connection has no tenant.
 - A cgroup that is newer than the last search, or a pod that Kubernetes has not named, counts as the tenant with the lowest cap. It could be that tenant's.
 - A lane whose cap's share is below its port's share counts apart, and the other lanes divide what those have not been paid. An equal split among all would let 100 lanes under a tiny cap starve one under a large cap.
 
-The new maps are no part of the layout's name, and four fields have new uses under their first names, so an agent takes over the connections of 0.4.0. `TestTheLayoutIsThatOfTheLastRelease` pins that.
+The new maps are no part of the layout's name, and three fields have new uses under their first names, so an agent takes over the connections of 0.4.0. `TestTheLayoutIsThatOfTheLastRelease` pins that.
 
 **Cost.** A packet at the floor makes up to four more look-ups of a tenant, which fail at once if it has no cap. A new connection makes three. Nothing changes for a connection whose agents both live.
 

@@ -264,6 +264,7 @@ func TestAPodsConnectionThatNoLivingAgentKnowsGetsTheFloor(t *testing.T) {
 	b := newPodbed(t, false, intercepting(2))
 	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
 	b.inject(fault.KillAgent, 0)
+	b.inject(fault.KillAgent, 1)
 	p := b.between(near, far)
 	s := flood(p.server, p.client)
 	b.await(500*coflow.KB, s)

@@ -3,6 +3,7 @@ package inplace
 import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // A client whose agent is absent makes no claim, and its kernel pays the floor with no regard for the server's port. So this host's
@@ -14,7 +15,7 @@ func (c *connection) takeOverGuarded() {
 	c.isGuarded, c.mode = true, clamp.BothWays
 	c.SetMode(c.mode)
 	if s := c.service; s.wheel.sweep > 0 {
-		c.beginFloorAtOnce(s.locked.Now())
+		c.beginFloorAtOnce(s.locked.Now() - lane.FloorWindow) // With no savings, a short connection would wait out its whole share.
 	}
 }
 

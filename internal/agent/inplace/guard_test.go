@@ -162,3 +162,16 @@ func TestShortConnectionsKeepToTheirCapWithNoAgent(t *testing.T) {
 		t.Errorf("the tenant has had %.2f times its cap", times)
 	}
 }
+
+func TestAServerInAPodIsGuardedToo(t *testing.T) {
+	testenv.Long(t)
+	b := newPodbed(t, false, intercepting(2))
+	near, far := b.start(0, "172.16.0.1"), b.start(1, "172.16.0.2")
+	restart := b.inject(fault.KillAgent, 0)
+	streams := floodWays([]pair{b.between(near, far)})
+	b.eventually("the server guards it", func() bool { return b.metric(1, "in_place_connections_at_floor") == "1" })
+	b.await(300*coflow.KB, streams...)
+	restart()
+	b.eventually("a claim has replaced the guard", func() bool { return b.metric(1, "in_place_connections_at_floor") == "0" })
+	b.finish(streams...)
+}

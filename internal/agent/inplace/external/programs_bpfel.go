@@ -209,7 +209,6 @@ const (
 	bpfVarSecretAt            = "secret_at"
 	bpfVarTallyAt             = "tally_at"
 	bpfVarUnheldAt            = "unheld_at"
-	bpfVarUnusedAt            = "unused_at"
 )
 
 // loadBpf returns the embedded CollectionSpec for bpf.
@@ -289,7 +288,6 @@ type bpfVariableSpecs struct {
 	SecretAt    *ebpf.VariableSpec `ebpf:"secret_at"`
 	TallyAt     *ebpf.VariableSpec `ebpf:"tally_at"`
 	UnheldAt    *ebpf.VariableSpec `ebpf:"unheld_at"`
-	UnusedAt    *ebpf.VariableSpec `ebpf:"unused_at"`
 }
 
 // bpfObjects contains all objects after they have been loaded into the kernel.
@@ -354,7 +352,6 @@ type bpfVariables struct {
 	SecretAt    *ebpf.Variable `ebpf:"secret_at"`
 	TallyAt     *ebpf.Variable `ebpf:"tally_at"`
 	UnheldAt    *ebpf.Variable `ebpf:"unheld_at"`
-	UnusedAt    *ebpf.Variable `ebpf:"unused_at"`
 }
 
 // bpfPrograms contains all programs after they have been loaded into the kernel.
