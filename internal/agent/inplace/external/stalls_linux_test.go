@@ -171,7 +171,9 @@ func TestConnectionsGoOnOverANewInterface(t *testing.T) {
 	}
 	b.await("the connections waited for turns", func() bool { return b.moved.Load() > 500e3 })
 	b.check(b.network.Replug(0))
-	b.await("the cap bound again", func() bool { return b.together(1, func() error { return b.client(etl).get(large / 8) }) > lowCap.Time(large/16) })
+	b.await("the cap bound again", func() bool {
+		return b.together(1, func() error { return b.client(etl).get(large / 8) }) > lowCap.Time(large/16)
+	})
 	var goals [len(clients)]int64
 	for i, c := range clients {
 		goals[i] = c.downloaded.Load() + 400e3 // That is over a minute's trickle.
