@@ -128,8 +128,8 @@ type Registration struct {
 	// then admit the coflow by itself, at once and even with no coordinator. Such an answer has Coflow.Provisional set: its
 	// ticket and ID can be used, but only Coflow.Durable or a later answer acknowledges the registration.
 	//
-	// It saves a round trip and a commit, and lets flows start during an outage. It is off because the answer acknowledges
-	// nothing: the ticket is void if its name is taken, and a reboot of this host can lose the registration. Turn it on in a
+	// It waits for a sync of this host's disk in place of a round trip and a commit, and lets flows start during an outage. It is off because the answer acknowledges
+	// nothing: the ticket is void if its name is taken. Turn it on in a
 	// job that reports no success before its seal has returned. See journal/decisions/only-the-log-confirms.md.
 	Provisional bool
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/net/rpc"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -120,19 +121,27 @@ func (c *Client) leaveWithHomeIfSlow(ctx context.Context, patience time.Duration
 }
 
 // sealAsDelivered is SealAndWait for a block that has its coflow to itself, and whose seal has the word. That is all the proof
-// of delivery there can be. So if no leader answers at once, it leaves the seal with the home, and returns the coflow as it was.
+// of delivery there can be. So if no leader is in reach, it returns the coflow as it was, once the home and another host have the seal.
 func (c *Client) sealAsDelivered(ctx context.Context, cf Coflow, s Seal) (Coflow, error) {
-	brief, cancel := context.WithTimeout(ctx, admissionPatience)
-	defer cancel()
-	sealed, err := c.Seal(brief, cf.ID, s)
-	if err == nil || !expired(brief) {
-		return c.untilEnded(ctx, cf.ID, sealed, err)
-	}
-	if c.leaveWithHome(ctx, apiv1.CoflowServiceSealProcedure, s.request(cf.ID, nil)) {
+	sending, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		request := &apiv1.HandOverRequest{Seal: s.request(cf.ID, nil)}
+		for clock.Pause(sending, admissionPatience) {
+			if c.callHome(sending, apiv1.CoflowServiceHandOverProcedure, request, new(apiv1.HandOverResponse)) {
+				stop(errSecured)
+			}
+		}
+	}()
+	sealed, err := c.Seal(sending, cf.ID, s)
+	if errors.Is(err, context.Canceled) && context.Cause(sending) == errSecured {
 		return cf, nil
 	}
-	return c.SealAndWait(ctx, cf.ID, s)
+	stop(nil)
+	return c.untilEnded(ctx, cf.ID, sealed, err)
 }
+
+var errSecured = errors.New("two hosts have the seal")
 
 // A pendingCommit turns a provisional answer into a durable registration, in the background.
 type pendingCommit struct {

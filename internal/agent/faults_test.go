@@ -61,7 +61,7 @@ func TestFlowsResumeThroughRestartsAndBrokenLinks(t *testing.T) {
 func TestConfirmationOutlivesTheReceivingAgent(t *testing.T) {
 	for _, when := range []string{"before it stops", "while it is down", "after it is back"} {
 		t.Run(when, func(t *testing.T) {
-			b := newTestbed(t, 2)
+			b := newTestbed(t, 3) // The third is the custodian.
 			w := b.writer(b.client(0), 0, "h1")
 			r := must(b.client(1).Receive(b.ctx, b.flow(0), true))
 			sent := inBackground(func() error { return send(w, 1000) })
@@ -410,7 +410,8 @@ func TestLinksAreWarmedAndIdleOnesClosed(t *testing.T) {
 	}
 	a.mu.Unlock()
 	b.eventually("the idle link was closed", func() bool { return links() == 2 })
-	if opened := a.Stats().LinksOpened; opened != 3 {
+	stats := a.Stats()
+	if opened := int(stats.LinksOpened) - stats.Links[coflow.Ingress]; opened != 3 { // The reader's agent has dialled a custodian.
 		t.Errorf("%d links were opened, so a warm one was closed", opened)
 	}
 }

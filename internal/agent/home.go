@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"context"
 	"net"
+	"path/filepath"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // These methods are what package homes needs of the agent.
@@ -27,6 +30,29 @@ func (a *Agent) HomeMemory() (string, error) {
 	}
 	return path + homeSuffix, makePrivate(path + homeSuffix)
 }
+
+// HomeFile returns where the home keeps what must outlast a reboot.
+func (a *Agent) HomeFile() string { return filepath.Join(a.node.Paths.Data, "calls") }
+
+// AwaitOutage is for whoever has just begun to wait for the log. It returns true once no leader is in reach, and false if ctx ends first.
+func (a *Agent) AwaitOutage(ctx context.Context) bool {
+	for since := clock.Now(); ; {
+		a.mu.Lock()
+		wait := a.acks.outOfReachAt(since) - clock.Now()
+		a.mu.Unlock()
+		if wait <= 0 || !clock.Pause(ctx, wait) {
+			return ctx.Err() == nil
+		}
+	}
+}
+
+// DepositCall reports whether another host's home has synced a call before ctx has ended. None takes more than wire.MaxText.
+func (a *Agent) DepositCall(ctx context.Context, call []byte) bool {
+	return a.deposit(ctx, depositOfCall, call)
+}
+
+// DepositedCalls gives those of other hosts.
+func (a *Agent) DepositedCalls() <-chan Deposit { return a.depositedCalls }
 
 // HasLease reports whether the agent hears a leader.
 func (a *Agent) HasLease() bool {

@@ -16,7 +16,7 @@ func (b *testbed) asOtherTenant() {
 }
 
 func TestATenantAtItsLimitOfClientsKeepsNoOtherOut(t *testing.T) {
-	b := newTestbed(t, 1)
+	b := newTestbed(t, 2)
 	b.agents[0].limits.clients.Resize(4, 2)
 	for id := range 2 {
 		held := b.client(0)

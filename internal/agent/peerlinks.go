@@ -39,6 +39,7 @@ type linkOwner interface {
 	// These are called with the lock held.
 	receive(peer coflow.Host, f *peerFrame) error
 	hearHangup(peer coflow.Host, key coflow.FlowKey)
+	hearCustodian(peer coflow.Host, m *wire.Message)
 	preventSecondDial(l *link, open *wire.Message)
 	tellLinked(l *link)
 	checkPeersLife(theirs coflow.Life) error

@@ -19,7 +19,7 @@ func TestStreamsWithATicketThatSeemsExpiredWaitAlone(t *testing.T) {
 		room         int
 	}{"the host's clock is wrong": {month, 1 << 20}, "it has expired": {0, 1 << 20}, "there is no room": {month, 0}} {
 		t.Run(name, func(t *testing.T) {
-			b := newTestbed(t, 1)
+			b := newTestbed(t, 2)
 			a := b.agents[0]
 			a.startedAt = time.Now().Add(time.Hour)
 			a.limits.postponed.Resize(0, c.room)

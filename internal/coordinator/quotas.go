@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
@@ -234,13 +235,20 @@ var (
 // HandOver acts for the ticket's tenant. That gives an agent nothing new, since it has seen that tenant's token.
 // A revocation ends the token's quotas, so the registry then takes only what concerns a coflow that it has already.
 func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequest) (*apiv1.HandOverResponse, error) {
-	c, registration := callOf(ctx), request.Registration
+	c := callOf(ctx)
 	agent := s.node.Trust.CheckPass(c.pass)
 	if !trust.IsPass(c.pass) {
 		return nil, errNotItsHome
 	} else if !s.isMember(agent) {
 		return nil, errBadPass
 	}
+	if relayed := request.Relayed; len(relayed) > 0 {
+		agent, request = s.node.Trust.CheckPassFor(relayed, request.HomesPass), new(apiv1.HandOverRequest)
+		if !s.isMember(agent) || proto.Unmarshal(relayed, request) != nil {
+			return nil, errNotItsHome
+		}
+	}
+	registration := request.Registration
 	if request.Spent != nil {
 		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)
 	}

@@ -27,6 +27,7 @@ type takenCheckpoint struct {
 	reportsUpTo   coflow.Time // the reports that had come by then,
 	bytesUpTo     coflow.Time // and with them the bytes that had been delivered by then.
 	inherited     inheritedCounts
+	awaited       plan.AwaitedNumber // 0 unless it is one of awaitedacks.go, which has nothing else but unsavedPieces
 	unsavedPieces atomic.Int32
 	superseded    chan struct{} // is closed once a later one's round is in the log
 }
@@ -37,6 +38,11 @@ type savedCounts struct {
 	flying, saved []*takenCheckpoint // The saved ones wait for the rest of their rounds.
 	upTo          plan.CheckpointNumber
 
+	awaitedTaken, awaitedUpTo plan.AwaitedNumber
+
+	wake      chan struct{} // has that goroutine look at the awaited acknowledgements
+	isAwaited atomic.Bool   // There were some when the planner was last asked.
+
 	newest atomic.Pointer[takenCheckpoint]
 	whole  atomic.Pointer[takenCheckpoint] // the last whose round is in the log
 	owed   atomic.Pointer[plan.Owed]       // what the log says, or nil if that may leave out hosts which this term waits for
@@ -45,6 +51,7 @@ type savedCounts struct {
 // beginCounts starts from a checkpoint that knows nothing.
 func (t *term) beginCounts(last plan.Predecessor) {
 	none := &takenCheckpoint{superseded: make(chan struct{})}
+	t.saved.wake = make(chan struct{}, 1)
 	t.saved.newest.Store(none)
 	t.saved.whole.Store(none)
 	t.owedUpTo, t.predecessorVouched = t.lastInherited, last.Vouched
@@ -58,8 +65,12 @@ func (t *term) beginCounts(last plan.Predecessor) {
 // advance follows the pieces that have been saved since its last call.
 func (s *savedCounts) advance() {
 	for len(s.flying) > 0 && s.flying[0].unsavedPieces.Load() == 0 {
-		s.upTo = s.flying[0].number
-		s.saved, s.flying = append(s.saved, s.flying[0]), s.flying[1:]
+		if first := s.flying[0]; first.awaited != 0 {
+			s.awaitedUpTo = first.awaited
+		} else {
+			s.upTo, s.saved = first.number, append(s.saved, first)
+		}
+		s.flying = s.flying[1:]
 	}
 	for len(s.saved) > 0 && s.saved[0].after+plan.Round <= s.upTo {
 		close(s.whole.Swap(s.saved[0]).superseded)

@@ -609,6 +609,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OC10: Idle quotas keep new jobs from theirs](log/idle-quotas-keep-new-jobs-from-theirs.md)
 - 2027-01-09 [OU4: Slow handshakes leave the cluster with no leader](log/slow-handshakes-leave-no-leader.md)
 - 2027-01-10 [Seals freed no slot that a restarted home had inherited (ZC9)](log/a-restart-kept-sealed-slots-taken.md)
+- 2027-01-10 [A reboot lost a provisional coflow (K201)](log/a-reboot-lost-a-provisional-coflow.md)
 
 ## Identity and security
 
@@ -891,6 +892,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW5: A removed cgroup lost its tenant](counts/a-removed-cgroup-lost-its-tenant.md)
 - 2027-01-10 [ZO2, ZW6: A user with two spellings had either tenant](counts/a-user-had-two-spellings.md)
 - 2027-01-10 [ZW7: A user who was made after the policy was never found](counts/a-later-user-was-never-found.md)
+- 2027-01-10 [A stream's success was on one disk (A73)](counts/a-success-was-on-one-disk.md)
+- 2027-01-10 [A block was told delivered while only its host's memory had the seal (K202)](endings/delivered-was-said-of-a-seal-in-memory.md)
 
 ## Tests
 

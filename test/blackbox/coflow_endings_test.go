@@ -321,8 +321,8 @@ func TestAbandonedDespiteFailovers(t *testing.T) {
 }
 
 // A flow succeeds while no leader hears either host, and both then lose their disks. Their memory still has the flow,
-// and a reader that lives on confirms it again. One that has exited leaves nothing to show for it after two reboots.
-// No system could then tell the flow from one that was never sent, so the coflow must fail as abandoned (A73).
+// and a reader that lives on confirms it again. After two reboots, one that has exited leaves only what a third host has
+// been given. A success need not wait for more than a second machine, so the coflow may then fail as abandoned.
 func TestASuccessSurvivesTwoLostDisks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()

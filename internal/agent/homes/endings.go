@@ -35,11 +35,14 @@ const (
 )
 
 type endings struct {
-	pursued map[endingKey][]*ending // oldest first
-	counts  map[*account]int
+	pursued  map[endingKey][]*ending // oldest first
+	counts   map[*account]int
+	securing map[trust.TokenHash]int // calls of SecureSeal
 }
 
-func newEndings() endings { return endings{map[endingKey][]*ending{}, map[*account]int{}} }
+func newEndings() endings {
+	return endings{map[endingKey][]*ending{}, map[*account]int{}, map[trust.TokenHash]int{}}
+}
 
 type endingKey struct {
 	Token  trust.TokenHash
@@ -52,6 +55,7 @@ type ending struct {
 	request *apiv1.HandOverRequest // with a seal or a cancel
 	stored  bool                   // The next agent would find it.
 	stop    context.CancelFunc
+	synced  signal
 	over    signal
 }
 
@@ -117,7 +121,9 @@ func (s *Service) pursue(token string, id coflow.ID, request *apiv1.HandOverRequ
 	e.name = fmt.Sprintf("%s%d-%x-%d", endingPrefix, id, key.Token[:], e.number)
 	request.UnderQuota, request.EncryptedToken = uint64(s.quotaBehind(token, id, payer)), s.trust.EncryptToken(token)
 	if encoded, err := proto.Marshal(request); err == nil && (request.UnderQuota != 0 || len(encoded) <= maxUnprovenEnding) {
-		e.stored = s.store.put(e.name, storedEnding{key, e.number, encoded})
+		record := storedEnding{key, e.number, encoded}
+		e.stored = s.store.put(e.name, record)
+		s.keepOnDisk(e.name, record, &e.synced)
 	}
 	s.startEnding(key, e, func(ctx context.Context) {
 		if err := s.end(ctx, token, request); errors.Is(err, client.ErrDenied) && request.UnderQuota != 0 {
@@ -211,12 +217,13 @@ func (s *Service) dropEnding(key endingKey, e *ending) {
 
 // inheritEndings is called with the lock held.
 func (s *Service) inheritEndings() {
-	all := load[storedEnding](&s.store, endingPrefix)
+	all := loadCalls[storedEnding](&s.store, endingPrefix)
 	byAge := func(x, y string) int { return cmp.Compare(all[x].Number, all[y].Number) }
 	for _, name := range slices.SortedFunc(maps.Keys(all), byAge) {
 		found := all[name]
 		e := &ending{name: name, number: found.Number, request: new(apiv1.HandOverRequest), stored: true}
 		_ = proto.Unmarshal(found.Request, e.request) // The leader refuses what lacks a token and a quota.
+		s.keepOnDisk(name, found, &e.synced)
 		s.startEnding(found.Key, e, func(ctx context.Context) { s.handOver(ctx, found.Key.Coflow, e.request) })
 		if e.request.UnderQuota == 0 {
 			s.charge(nil, e)

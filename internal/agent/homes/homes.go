@@ -1,6 +1,7 @@
 // Package homes runs package home in an agent. It leases quotas for the tokens that the host's jobs show, signs provisional
 // tickets, and takes each registration to the leader, through failovers and outages. It also goes on with the seals and
-// cancels that their jobs have given up on (endings.go), but confirms none. Go clients call it on a socket of its own
+// cancels that their jobs have given up on (endings.go), but confirms none. In an outage other hosts keep copies of
+// those calls (custody.go). Go clients call it on a socket of its own
 // (socket.go), and all other programs through package httpapi.
 package homes
 
@@ -41,6 +42,7 @@ type Service struct {
 	coordinators func() *client.Client
 	log          *slog.Logger
 	running      sync.WaitGroup
+	depositing   chan struct{} // is held by the registration that looks for a custodian
 
 	mu        sync.Mutex
 	leaving   bool // It admits no more, and asks for no quota.
@@ -51,6 +53,7 @@ type Service struct {
 	unsaved   map[uint64]*Coflow     // by such a hash, those whose registrations have yet to be answered
 	unsettled map[coflow.ID]*Coflow  // those, and the ones that wait for Redeem
 	endings   endings
+	inCustody map[string]*peersCall // by the names of their records
 	seed      maphash.Seed
 	store     store
 	inherited map[string]*inheritedQuota // the last agent's, until their accounts are opened
@@ -77,6 +80,7 @@ type Coflow struct {
 	stored  bool            // The host's next agent would find it.
 	slotIn  *inheritedQuota // the earlier agent's quota of which it holds a slot, or nil
 	abandon *time.Timer     // nil once it is being redeemed
+	kept    signal          // It is on the disk, or settled.
 	settled signal
 	durable *apiv1.Coflow // the leader's answer, once settled; nil if it has turned the registration down
 }
@@ -87,13 +91,17 @@ func Start(ctx context.Context, a *agent.Agent, node *trust.Node, coordinators f
 		ctx: ctx, agent: a, trust: node, coordinators: coordinators, log: log,
 		accounts: map[Credential]*account{}, unsaved: map[uint64]*Coflow{}, unsettled: map[coflow.ID]*Coflow{}, seed: maphash.MakeSeed(),
 		store: store{log: log}, inherited: map[string]*inheritedQuota{}, endings: newEndings(),
+		inCustody: map[string]*peersCall{}, depositing: make(chan struct{}, 1),
 	}
 	if dir, err := a.HomeMemory(); err != nil {
 		s.store.complain(err)
 	} else {
 		s.store.dir = dir
 	}
+	s.store.disk, s.store.onDisk = openDisk(a.HomeFile(), log)
 	s.inherit()
+	s.running.Go(func() { s.store.disk.run(ctx) })
+	s.running.Go(s.takeCustody)
 	s.listen()
 	return s
 }
@@ -174,18 +182,40 @@ func (s *Service) noteName(name uint64) bool {
 // Redeem starts to register a coflow, once its job is sure to have the ticket. A job that has given up on a slow agent may
 // have been refused by the leader since, and must then find no coflow.
 //
-// It reports whether the registration will outlast the job and this agent. If not, the job must wait for the commit.
-func (s *Service) Redeem(c *Coflow) bool {
+// It reports whether the registration will outlast the job, this agent and a reboot. For that it waits for the disk or the log,
+// whichever is sooner. After false the job must wait for the commit.
+func (s *Service) Redeem(ctx context.Context, c *Coflow) bool {
+	s.mu.Lock()
+	s.startRedeeming(c)
+	stored, kept := c.stored, c.kept.channel()
+	s.mu.Unlock()
+	if stored {
+		await(ctx, kept)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return c.isKept()
+}
+
+// isKept reports whether a job may use the coflow's ticket.
+func (c *Coflow) isKept() bool {
+	return c.stored && c.kept.raised && (!c.settled.raised || coflow.ID(c.durable.GetId()) == c.ID)
+}
+
+// startRedeeming is called with the lock held.
+func (s *Service) startRedeeming(c *Coflow) {
 	if c.abandon == nil || !c.abandon.Stop() {
-		return c.stored
+		return
 	}
 	c.abandon = nil
 	s.unsaved[s.hash(c.owner, c.Name)] = c
 	c.stored = s.storeOwed(c)
+	s.syncOwed(c)
 	_, key := c.core.Ticket()
+	unanswered, answered := context.WithCancel(s.ctx)
+	s.spawn(func() { s.secureRegistration(unanswered, c) })
 	s.spawn(func() {
+		defer answered()
 		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
 		request.KeyProof = key.(trust.QuotaKey).Proof
 		err := s.persist(s.ctx, func(agent *client.Client) error {
@@ -203,7 +233,6 @@ func (s *Service) Redeem(c *Coflow) bool {
 			s.store.remove(owedName(c.ID))
 		}
 	})
-	return c.stored
 }
 
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {
@@ -219,6 +248,7 @@ func (s *Service) forget(c *Coflow) {
 	delete(s.unsaved, s.hash(c.owner, c.Name))
 	delete(s.unsettled, c.ID)
 	c.settled.raise()
+	c.kept.raise()
 }
 
 // call makes a call with a job's token.

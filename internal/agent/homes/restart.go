@@ -20,7 +20,7 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// A home outlasts a restart of its agent. The next one hands the registrations that no leader has answered over
+// A home outlasts a restart of its agent, and its calls outlast a reboot too. The next agent hands the registrations that no leader has answered over
 // under its own pass, and admits from the stored quotas until it hears a leader. Then it releases them.
 // See journal/decisions/homes.md and journal/decisions/quotas-go-back-at-once.md.
 
@@ -62,6 +62,8 @@ type owedCoflow struct {
 	Owner     owner
 	Request   []byte // a HandOverRequest
 	HoldsSlot bool
+	// IsFromDisk says that other tickets of its quota may be unknown here, so that quota must be left to its fence.
+	IsFromDisk bool
 }
 
 // storeQuota follows every change of an account.
@@ -143,7 +145,13 @@ func owedName(id coflow.ID) string { return fmt.Sprint(owedPrefix, id) }
 
 func (s *Service) storeOwed(c *Coflow) (stored bool) {
 	request, _ := proto.Marshal(c.owed) // Its parts have been decoded, or checked.
-	return s.store.put(owedName(c.ID), owedCoflow{c.owner, request, c.holdsSlot()})
+	return s.store.put(owedName(c.ID), owedCoflow{Owner: c.owner, Request: request, HoldsSlot: c.holdsSlot()})
+}
+
+// syncOwed leaves the slot out, since no quota outlasts a reboot, and the disk may be older than the memory.
+func (s *Service) syncOwed(c *Coflow) {
+	request, _ := proto.Marshal(c.owed)
+	s.keepOnDisk(owedName(c.ID), owedCoflow{Owner: c.owner, Request: request, IsFromDisk: true}, &c.kept)
 }
 
 // inherit takes over what the last agent has stored.
@@ -165,14 +173,17 @@ func (s *Service) inherit() {
 		}
 	}
 	var handOvers []func() error
-	for name, owed := range load[owedCoflow](&s.store, owedPrefix) {
+	for name, owed := range loadCalls[owedCoflow](&s.store, owedPrefix) {
 		request := new(apiv1.HandOverRequest)
 		_ = proto.Unmarshal(owed.Request, request) // The leader refuses what lacks a ticket.
 		r := request.GetRegistration()
 		ticket, _ := trust.ReadTicket(r.GetProvisionalTicket())
 		key := s.hash(owed.Owner, r.GetName())
 		c := &Coflow{ID: ticket.Coflow, Name: r.GetName(), Ticket: r.GetProvisionalTicket(), Caller: r.GetCaller(), owner: owed.Owner, owed: request, stored: true}
-		quotas[ticket.Origin.Quota] = true
+		if !owed.IsFromDisk {
+			quotas[ticket.Origin.Quota] = true
+		}
+		s.syncOwed(c)
 		if q := byFirst[ticket.Origin.Quota]; q != nil && owed.HoldsSlot {
 			q.running++
 			c.slotIn = q
@@ -191,6 +202,8 @@ func (s *Service) inherit() {
 		})
 	}
 	s.inheritEndings()
+	s.inheritCustody()
+	s.store.onDisk = nil
 	s.running.Go(func() {
 		var all errgroup.Group
 		all.SetLimit(handOversAtOnce)

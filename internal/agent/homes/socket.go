@@ -1,9 +1,11 @@
 package homes
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,16 +18,20 @@ import (
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
-// The Go client makes six calls here, in package rpc's framing and with the coordinators' messages:
+// The Go client makes seven calls here, in package rpc's framing and with the coordinators' messages:
 //
 //	LeaseQuota                         is answered at once, and only says that registrations will follow
 //	Register                           is answered at once, with a provisional ticket
-//	HandOver                           says that the ticket has arrived, and is answered once its registration is stored
+//	HandOver                           says that the ticket has arrived, and is answered once its registration is on a disk
+//	HandOver, with a seal              is answered once the job may take its coflow for delivered with no leader
 //	Register, with provisional_ticket  is answered once the registration is durable
 //	Seal                               is answered once the seal is stored, and confirms nothing
 //	Cancel                             is answered at once, and confirms nothing
 //
 // Every failure is a bare status 503. The client then asks the leader, which explains whatever is wrong.
+
+// deliveryPatience bounds one search for a custodian. The client then asks again.
+const deliveryPatience = 3 * time.Second
 
 func (s *Service) listen() {
 	limiter := connlimit.New(s.log)
@@ -64,11 +70,10 @@ func (s *Service) serve(call *wire.Call, answer rpc.Answer) (abandon func(), tak
 	case call.Path == apiv1.CoflowServiceLeaseQuotaProcedure:
 		s.Expect(Credential{Token: token})
 		reply(true, new(apiv1.LeaseQuotaResponse))
-	case call.Path == apiv1.CoflowServiceHandOverProcedure && proto.Unmarshal(call.Body, arrived) == nil:
-		s.mu.Lock()
-		c := s.holderOf(token, arrived.Registration.GetProvisionalTicket())
-		s.mu.Unlock()
-		reply(c != nil && s.Redeem(c), new(apiv1.HandOverResponse))
+	case call.Path == apiv1.CoflowServiceHandOverProcedure && proto.Unmarshal(call.Body, arrived) == nil && arrived.Seal != nil:
+		return s.serveDelivery(strings.Clone(token), arrived.Seal, reply), true
+	case call.Path == apiv1.CoflowServiceHandOverProcedure:
+		s.serveArrival(token, arrived.Registration.GetProvisionalTicket(), reply)
 	case call.Path == apiv1.CoflowServiceSealProcedure && proto.Unmarshal(call.Body, seal) == nil:
 		reply(s.PursueSeal(strings.Clone(token), seal), new(apiv1.SealResponse))
 	case call.Path == apiv1.CoflowServiceCancelProcedure && proto.Unmarshal(call.Body, cancel) == nil:
@@ -98,16 +103,39 @@ func (s *Service) serveAdmission(token string, r *apiv1.RegisterRequest, reply f
 
 func (s *Service) serveRedemption(token, ticket string, reply func(bool, proto.Message)) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	c := s.holderOf(token, ticket)
-	if c != nil {
-		c.settled.after(func() { reply(c.durable != nil, &apiv1.RegisterResponse{Coflow: c.durable}) })
-	}
-	s.mu.Unlock()
 	if c == nil {
 		reply(false, nil)
-	} else {
-		s.Redeem(c)
+		return
 	}
+	c.settled.after(func() { reply(c.durable != nil, &apiv1.RegisterResponse{Coflow: c.durable}) })
+	s.startRedeeming(c)
+}
+
+func (s *Service) serveArrival(token, ticket string, reply func(bool, proto.Message)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.holderOf(token, ticket)
+	if c != nil {
+		s.startRedeeming(c)
+	}
+	if c == nil || !c.stored {
+		reply(false, nil)
+		return
+	}
+	c.kept.after(func() { reply(c.isKept(), new(apiv1.HandOverResponse)) })
+}
+
+func (s *Service) serveDelivery(token string, seal *apiv1.SealRequest, reply func(bool, proto.Message)) (abandon func()) {
+	ctx, abandon := context.WithTimeout(s.ctx, deliveryPatience)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spawn(func() {
+		defer abandon()
+		reply(s.SecureSeal(ctx, token, seal), new(apiv1.HandOverResponse))
+	})
+	return abandon
 }
 
 func (s *Service) holderOf(token, ticket string) *Coflow {

@@ -8,13 +8,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
 // A store keeps small records for the host's next agent, each in a file in memory. It has no token in clear.
+// Calls to the leader are also on the disk, so they outlast the loss of either.
 type store struct {
+	disk   *disk
+	onDisk map[string]json.RawMessage // what earlier agents have left there, until that is inherited
+
 	dir  string // empty if the host has no such place
 	log  *slog.Logger
 	warn sync.Once
@@ -45,7 +50,21 @@ func (s *store) put(name string, record any) (done bool) {
 	return err == nil
 }
 
+// keepOnDisk has a signal raised once a call to the leader would outlast a loss of power.
+func (s *Service) keepOnDisk(name string, record any, synced *signal) {
+	s.store.disk.put(name, record, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		synced.raise()
+	})
+}
+
 func (s *store) remove(name string) {
+	s.disk.remove(name)
+	s.removeFromMemory(name)
+}
+
+func (s *store) removeFromMemory(name string) {
 	if s.dir == "" {
 		return
 	}
@@ -74,9 +93,21 @@ func load[T any](s *store, prefix string) map[string]T {
 			s.log.Warn("dropped a record of the last agent that cannot be read", "record", name, "error", err)
 		}
 		if err != nil || found.Clock != clock.Name() {
-			s.remove(name)
+			s.removeFromMemory(name)
 		} else {
 			records[name] = found.Record
+		}
+	}
+	return records
+}
+
+// loadCalls is like load, and adds the records that only the disk has.
+func loadCalls[T any](s *store, prefix string) map[string]T {
+	records := load[T](s, prefix)
+	for name, text := range s.onDisk {
+		var found T
+		if _, inMemory := records[name]; !inMemory && strings.HasPrefix(name, prefix) && json.Unmarshal(text, &found) == nil {
+			records[name] = found
 		}
 	}
 	return records

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -131,7 +132,7 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 		Provisional: r.Provisional,
 	}))
 	// The log must know of a second caller before that has the ticket.
-	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(young) {
+	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(ctx, young) {
 		return admission{young.ID, young.Ticket, r.Name, true}, nil
 	}
 	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
@@ -162,13 +163,10 @@ type sealing struct {
 	Caller       uint64 `json:"caller"`
 	// Provisional is sent with Received by callers that take the answer to mean delivered, so that comes only once the coflow is complete.
 	Provisional bool `json:"provisional"`
-	// Until "delivered" is for a caller whose word is all that the coflow needs. If no leader answers at once, it is
-	// content that the home will go on with the seal.
+	// Until "delivered" is for a caller whose word is all that the coflow needs. If no leader is in reach, it is
+	// content that this host and another will go on with the seal.
 	Until string `json:"until"`
 }
-
-// leaderPatience is how long such a caller waits for a leader that this host still hears.
-const leaderPatience = 250 * time.Millisecond
 
 func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (any, error) {
 	if err := checkUntil(r.Until); err != nil {
@@ -179,29 +177,28 @@ func (s *Server) seal(ctx context.Context, caller *client.Client, r sealing) (an
 	if r.Received && s.home.Unsaved(by, "", r.ID) != nil { // The next coflow may need its slot before this call has timed out.
 		s.home.PursueSeal(by.Token, request)
 	}
-	send := func(ctx context.Context) error {
-		if err := s.home.AwaitSaved(ctx, by, "", r.ID); err != nil {
-			return err
-		}
-		return caller.Call(ctx, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
-	}
-	if r.Received && r.Until == "delivered" {
-		if s.agent.HasLease() {
-			brief, cancel := context.WithTimeout(ctx, leaderPatience)
-			defer cancel()
-			if err := send(brief); !isUnanswered(err) {
-				return object{}, err
+	forDelivery := r.Received && r.Until == "delivered"
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	isSecured := sync.OnceValue(func() bool { return s.home.SecureSeal(sending, by.Token, request) })
+	if forDelivery {
+		go func() {
+			if isSecured() {
+				stop()
 			}
-		}
-		if s.home.PursueSeal(by.Token, request) {
-			return object{"provisional": true}, nil
-		}
+		}()
 	}
-	err := send(ctx)
+	err := s.home.AwaitSaved(sending, by, "", r.ID)
+	if err == nil {
+		err = caller.Call(sending, apiv1.CoflowServiceSealProcedure, request, new(apiv1.SealResponse))
+	}
+	if isUnanswered(err) && forDelivery && isSecured() {
+		return object{"provisional": true}, nil
+	}
 	if isUnanswered(err) {
 		s.home.PursueSeal(by.Token, request)
 	}
-	if err == nil && r.Received && r.Provisional {
+	if err == nil && r.Received && r.Provisional && !forDelivery {
 		err = awaitCompletion(ctx, caller, r.ID)
 	}
 	return object{}, err

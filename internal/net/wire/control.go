@@ -37,7 +37,7 @@ type Report struct {
 	Uncounted []coflow.ID
 	// InPlaceFault says that connections which the host is set to schedule in place may run free.
 	InPlaceFault bool
-	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log, since the disk here has failed them.
+	// UnsavedAcks lists up to MaxUnsavedAcks delivered flows whose tasks wait for the log.
 	// It is whole in every report.
 	UnsavedAcks []coflow.FlowKey
 	Statement   Statement // about once a second

@@ -26,8 +26,12 @@ type Acks struct {
 
 // acknowledge notes that a flow of that size, which may be Unproved, has been delivered.
 func (a *Acks) acknowledge(now coflow.Time, c *hostCoflow, key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes, writer coflow.Writer) {
-	ack := wire.Acked{Coflow: c.id, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
-	a.log(now, c, acklog.Entry{Acked: ack, Writer: writer})
+	a.log(now, c, acklog.Entry{Acked: Delivery(key, receiver, size), Writer: writer})
+}
+
+// Delivery returns the acknowledgement of a flow of that size, which may be Unproved.
+func Delivery(key coflow.FlowKey, receiver coflow.Host, size coflow.Bytes) wire.Acked {
+	return wire.Acked{Coflow: key.Coflow, Flow: key.Flow, Attempt: key.Attempt, Receiver: receiver, Bytes: max(size, 0), Unproved: size == Unproved}
 }
 
 // noteRetry tells the leader that a later attempt has begun or failed, since its coflow waits for it meanwhile.
@@ -72,4 +76,4 @@ func (a *Acks) tooMany(c *hostCoflow) bool {
 }
 
 // Hurry has a report made soon, since a task waits for the log to have its acknowledgement.
-func (a *Acks) Hurry(now coflow.Time) { a.timer.ReportUrgently(now) }
+func (a *Acks) Hurry(now coflow.Time) { a.timer.ReportBy(a.timer.Success(now)) }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,25 @@ const (
 	// maxUrgentRows bounds the acknowledgements and unsaved watermarks of each.
 	maxUrgentRows = 64
 )
+
+// A CheckpointNumber rises with each checkpoint, by the number of turns that it has taken.
+type CheckpointNumber uint64
+
+const (
+	// Round is by how much the number rises while every coflow has its turn.
+	Round CheckpointNumber = shards
+	// noCheckpoint is later than any.
+	noCheckpoint CheckpointNumber = math.MaxUint64
+)
+
+// LastCheckpoint returns the number of the last one that was taken.
+func (p *Planner) LastCheckpoint() CheckpointNumber { return CheckpointNumber(p.checkpoints) }
+
+// Saved says that the log has all checkpoints up to one. It must be called at least as often as Checkpoint.
+func (p *Planner) Saved(_ coflow.Time, upTo CheckpointNumber) {
+	p.savedUpTo = upTo
+	p.followFinalSaves()
+}
 
 // Progress is a checkpoint of one coflow, or the part of a checkpoint that has changed.
 type Progress struct {

@@ -75,6 +75,9 @@ type Planner struct {
 	checkpoints        uint64 // how many times a shard has been saved
 	finalSaves         finalSaves
 	savedUpTo          CheckpointNumber // See Saved.
+
+	lastAwaited, awaitedUpTo AwaitedNumber // the last that was taken, and that the log has
+
 	hasOldEarlyReports bool
 }
 

@@ -14,18 +14,25 @@ func TestALeaseNamesAnAcknowledgementOnlyOnceTheLogHasIt(t *testing.T) {
 	arrived, ended := coflow.FlowKey{Coflow: 1}, coflow.FlowKey{Coflow: 2}
 	r := delivered(0, 1)
 	r.UnsavedAcks = []coflow.FlowKey{arrived, ended, {Coflow: 1, Flow: 1}, {Coflow: 1, Attempt: 1}}
-	before := l.LastCheckpoint()
+	l.pass(Period) // The next regular checkpoint is then a while away.
 	l.report(1, r)
-	expect := func(saved CheckpointNumber, want ...coflow.FlowKey) {
+	expect := func(saved AwaitedNumber, want ...coflow.FlowKey) {
 		t.Helper()
-		l.Saved(l.now, saved)
+		l.AwaitedSaved(l.now, saved)
 		l.pass(time.Second)
 		got := l.leases[1].SavedAcks
 		if len(got) != len(want) || slices.ContainsFunc(want, func(k coflow.FlowKey) bool { return !slices.Contains(got, k) }) {
 			t.Errorf("the lease names %v, want %v", got, want)
 		}
 	}
-	expect(before, ended)
-	expect(before, ended)
-	expect(l.LastCheckpoint(), ended, arrived)
+	saved, number := l.CheckpointAwaited()
+	if len(saved) != 1 || !saved[0].Acked.Has(arrived.Flow) {
+		t.Errorf("out of turn, the checkpoint has %+v", saved)
+	}
+	expect(number - 1)
+	expect(number - 1)
+	expect(number, ended, arrived)
+	if saved, number := l.CheckpointAwaited(); len(saved) > 0 || number != 0 {
+		t.Errorf("with no news, checkpoint %d has %+v", number, saved)
+	}
 }

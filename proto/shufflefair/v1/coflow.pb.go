@@ -570,7 +570,7 @@ type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It redeems a provisional ticket that the calling agent has signed.
 	Registration *RegisterRequest `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	// Of the same coflow, if an agent of protocol 12 has stored one. See also under_quota.
+	// Of the same coflow. See also under_quota.
 	Seal *SealRequest `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	// In place of all the above.
 	Spent *SpentQuotas `protobuf:"bytes,4,opt,name=spent,proto3" json:"spent,omitempty"`
@@ -580,8 +580,12 @@ type HandOverRequest struct {
 	// In place of a registration, the job's token, encrypted to each of the cluster's authorities. The seal, or else the cancel,
 	// is made with that token if it is still good, and otherwise under_quota.
 	EncryptedToken [][]byte `protobuf:"bytes,7,rep,name=encrypted_token,json=encryptedToken,proto3" json:"encrypted_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of all the above, another host's HandOverRequest, which the caller has kept as a custodian. It counts as that host's own.
+	Relayed []byte `protobuf:"bytes,8,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// That host's pass for those bytes.
+	HomesPass     string `protobuf:"bytes,9,opt,name=homes_pass,json=homesPass,proto3" json:"homes_pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandOverRequest) Reset() {
@@ -654,6 +658,20 @@ func (x *HandOverRequest) GetEncryptedToken() [][]byte {
 		return x.EncryptedToken
 	}
 	return nil
+}
+
+func (x *HandOverRequest) GetRelayed() []byte {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *HandOverRequest) GetHomesPass() string {
+	if x != nil {
+		return x.HomesPass
+	}
+	return ""
 }
 
 // SpentQuotas are some of the calling host's that admit no more, and whose tickets in use are all redeemed. They are released.
@@ -2318,7 +2336,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\tR\x03job\x12\x18\n" +
 	"\aurgency\x18K \x01(\tR\aurgency\x12:\n" +
-	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xc1\x02\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xfa\x02\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x121\n" +
@@ -2326,7 +2344,10 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\vunder_quota\x18\x05 \x01(\x04R\n" +
 	"underQuota\x125\n" +
 	"\x06cancel\x18\x06 \x01(\v2\x1d.shufflefair.v1.CancelRequestR\x06cancel\x12'\n" +
-	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedTokenJ\x04\b\x03\x10\x04\"*\n" +
+	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\x12\x18\n" +
+	"\arelayed\x18\b \x01(\fR\arelayed\x12\x1d\n" +
+	"\n" +
+	"homes_pass\x18\t \x01(\tR\thomesPassJ\x04\b\x03\x10\x04\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\"'\n" +

@@ -37,21 +37,31 @@ type log struct {
 // add appends an entry, and returns the log's new length.
 func (l *log) add(ack Entry) int {
 	l.coflow = ack.Coflow
+	l.bytes = Append(l.bytes, ack)
+	return len(l.bytes)
+}
+
+// Append adds an entry in the form that Entries decodes.
+func Append(saved []byte, ack Entry) []byte {
 	attemptAndStage := uint64(ack.Attempt)<<stageBits | uint64(ack.Stage)
 	if ack.Unproved {
 		attemptAndStage |= unprovedBit
 	}
 	for _, n := range [...]uint64{uint64(ack.Flow), uint64(ack.Receiver), uint64(ack.Bytes), attemptAndStage, uint64(ack.Writer)} {
-		l.bytes = binary.AppendUvarint(l.bytes, n)
+		saved = binary.AppendUvarint(saved, n)
 	}
-	return len(l.bytes)
+	return saved
 }
 
-// next decodes the first entry that has not been reported, and moves past it.
+// next decodes the first entry that has not been reported, and moves past it. If that is not sound, it moves beyond the log's end.
 func (l *log) next() Entry {
 	var fields [5]uint64
 	for i := range fields {
 		n, width := binary.Uvarint(l.bytes[l.reported:])
+		if width <= 0 {
+			l.reported = len(l.bytes) + 1
+			return Entry{}
+		}
 		fields[i] = n
 		l.reported += width
 	}
@@ -62,12 +72,13 @@ func (l *log) next() Entry {
 	return Entry{ack, coflow.Writer(fields[4])}
 }
 
-// Entries decodes one of the logs that Coflow.Saved or Coflow.TakeNew has returned.
+// Entries decodes one of the logs that Coflow.Saved or Coflow.TakeNew has returned, up to the first entry that is not sound.
 func Entries(id coflow.ID, saved []byte) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		l := log{coflow: id, bytes: saved}
 		for l.reported < len(saved) {
-			if !yield(l.next()) {
+			ack := l.next()
+			if l.reported > len(saved) || !yield(ack) {
 				return
 			}
 		}

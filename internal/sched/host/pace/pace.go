@@ -15,6 +15,8 @@ const (
 	Gap = 20 * time.Millisecond
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
+	// Reports of successes are successGap apart, or in a large cluster one part in successPart of the gap between others.
+	successGap, successPart = 500 * time.Microsecond, 4
 	// A count that has grown by less than 1/notableGrowth hardly moves its coflow in the order.
 	notableGrowth = 16
 )
@@ -43,6 +45,16 @@ func (p *Pace) Change(now coflow.Time) coflow.Time {
 
 // Urgent returns when to report something that a job may be waiting for. Only an overloaded leader holds that up.
 func (p *Pace) Urgent(now coflow.Time) coflow.Time { return max(now, p.reportedAt+p.backoff) }
+
+// Success returns when to report a flow whose task waits for the log. Flows that end together share a report, the more so in
+// a large cluster, since each such report also costs its leader a lease.
+func (p *Pace) Success(now coflow.Time) coflow.Time {
+	gap := successGap
+	if p.IsPaced() {
+		gap = p.gap / successPart
+	}
+	return max(p.Urgent(now), p.reportedAt+gap)
+}
 
 // Drained is when to report that a coflow of some age has no flow left to receive here, which may be what completes it.
 // In a large cluster the report of an old coflow waits for a small part of that age, and often shares another's packet.
