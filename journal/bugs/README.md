@@ -524,6 +524,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-06 [S60: A reader failed a flow that was acknowledged](streams/a-reader-failed-a-flow-that-was-acknowledged.md)
 - 2027-01-08 [T343, open: Readers got bursts from a paced port](streams/readers-got-bursts-from-a-paced-port.md)
 - 2027-01-09 [A pause of the disk failed all of a client's streams](streams/a-pause-of-the-disk-failed-all-streams.md)
+- 2027-01-10 [A restart cut a flow that ran on after its coflow's completion (ZC3)](streams/a-restart-cut-a-flow-of-a-complete-coflow.md)
+- 2027-01-10 [A late retry did not outlast a restart of its writer's agent (ZC10)](streams/a-late-retry-died-in-a-restart.md)
 
 ## The log and the disks
 

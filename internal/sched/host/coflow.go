@@ -91,8 +91,9 @@ func (c *hostCoflow) allows(id coflow.FlowID) bool {
 // takeLate lets a later attempt, or the flow of a connection that still runs, into a coflow that has finished. A task can die after its reader has acknowledged a
 // flow, and the coflow can complete before the job has noticed. The task's successor must still get its bytes.
 // Only the leader knows for how long the coflow is kept, and it is asked again once the retries here have paused for linger.
-func (c *hostCoflow) takeLate(now coflow.Time, key coflow.FlowKey) bool {
-	if !c.state.Finished() || key.Attempt == 0 && key.Flow < coflow.FirstTunnelFlow {
+// A first attempt comes in only if it resumes, since its ends had met before the completion.
+func (c *hostCoflow) takeLate(now coflow.Time, key coflow.FlowKey, resumes bool) bool {
+	if !c.state.Finished() || !resumes && key.Attempt == 0 && key.Flow < coflow.FirstTunnelFlow {
 		return false
 	}
 	c.activeAt = now

@@ -10,7 +10,7 @@ import (
 
 // This file has what ends flows on both ports at once, or on either.
 
-// closingTime is how long a connection may go on after its coflow has finished before the next agent must know of that. Most are
+// closingTime is how long a connection or a first attempt may go on after its coflow has finished before the next agent must know of that. Most are
 // over in a round trip, and no leader forgets a coflow so soon.
 const closingTime = time.Second
 
@@ -38,7 +38,7 @@ func (h *Host) closeEnded(now coflow.Time, c *hostCoflow) bool {
 	if c.ports[coflow.Egress].Open > 0 || c.receiving() {
 		h.failFlows(now, c, c.endError(), func(f *flow) bool {
 			outlives := h.outlivesCoflow(now, f)
-			if outlives && f.Key.Attempt > 0 {
+			if outlives && (f.Key.Attempt > 0 || f.Key.Flow < coflow.FirstTunnelFlow && now >= c.endedAt+closingTime) {
 				h.Acks.noteOutlived(c)
 			}
 			return !outlives
@@ -63,11 +63,12 @@ func (h *Host) outlivesCoflow(now coflow.Time, f *flow) bool {
 	}
 	if in, receiving := f.gated.Owner.(*Inbound); receiving && f.Key.Flow < coflow.FirstTunnelFlow {
 		patience := linger
-		if in.phase == senderExpected {
+		if in.hasReader() { // Its writer may wait that long for its own agent.
 			patience = h.config.PeerTimeout
 		}
-		// A sender that is lost has its own time-out, also if it was lost with an earlier agent.
-		return in.hasReader() && (in.opened() || in.lostAt != coflow.Never) || f.Key.Attempt > 0 && now < f.coflow.activeAt+patience
+		// An end that is lost has its own time-out, also if it was lost with an earlier agent.
+		hasMet := in.HadReader() || in.hasReader() && (in.opened() || in.lostAt != coflow.Never)
+		return hasMet || f.Key.Attempt > 0 && now < f.coflow.activeAt+patience
 	}
 	return true
 }

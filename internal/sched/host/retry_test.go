@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,12 +84,47 @@ func TestARetryEndsWithACoflowThatDidNotComplete(t *testing.T) {
 
 func TestALateReaderDoesNotWaitForEverForItsWriter(t *testing.T) {
 	s := newTestNet(t, 1)
-	if _, err := s.hosts[0].Receiver.Attach(s.now, ticket, retry, 0, coflow.GB); err != nil {
+	a := s.hosts[0]
+	a.config.PeerTimeout = 4 * linger
+	if _, err := a.Receiver.Attach(s.now, ticket, retry, 0, coflow.GB); err != nil {
 		t.Fatal(err)
 	}
 	s.endCoflow(coflow.Complete)
-	s.run(linger + time.Second)
+	s.run(a.config.PeerTimeout - time.Second)
+	if err, ended := a.ends[retry]; ended { // ZC10
+		t.Errorf("its writer may still be waiting for its own agent, and it has ended: %v", err)
+	}
+	s.run(2 * time.Second)
 	s.wantEnd(0, retry, ErrCoflowEnded)
+}
+
+// ZC3. Another attempt has completed the coflow. The new agent hears of that before, between or after the flow's two ends.
+func TestAFirstAttemptResumesInACompleteCoflow(t *testing.T) {
+	for _, order := range []string{"end reader sender", "end sender reader", "sender end reader", "reader end sender"} {
+		s := newTestNet(t, 2)
+		a := s.hosts[1]
+		a.Coflows.Watch(s.now, ticket)
+		var in *Inbound
+		for _, event := range strings.Fields(order) {
+			var err error
+			switch event {
+			case "end":
+				s.endCoflow(coflow.Complete)
+			case "reader":
+				in, err = a.Receiver.Reattach(s.now, ticket, first, 0, 0, coflow.GB)
+			default:
+				a.Receiver.hearOpen(s.now, 0, &wire.Message{Kind: wire.Open, Key: first, Flags: wire.HadReader})
+			}
+			if err != nil {
+				t.Fatalf("%s: %v", order, err)
+			}
+			s.hosts[0].delay = time.Minute
+			a.Step(s.now)
+		}
+		if err, ended := a.ends[first]; ended || !in.linked() {
+			t.Errorf("%s: the two ends have not met again: %v", order, err)
+		}
+	}
 }
 
 func TestAWriterThatMissedItsDoneIsToldOfSuccessLongAfterItsCoflowCompleted(t *testing.T) {

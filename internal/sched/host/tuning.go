@@ -115,7 +115,7 @@ const (
 	catchUpGap = 10 * time.Second
 	// inquiryPeriod is how often a receiver whose flow has lost its link asks whether the sender still has the flow.
 	inquiryPeriod = time.Second
-	// linger is how long an ended coflow is remembered, and how long one end of a late retry waits for the other.
+	// linger is how long an ended coflow is remembered, and how long the writer of a late retry waits for its reader.
 	linger = 5 * time.Second
 )
 
