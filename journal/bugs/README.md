@@ -481,6 +481,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [The dashboard misled about Spark's stages](clients/the-dashboard-misled-about-spark.md)
 - 2027-01-09 [OU3: A forward that never ran its command kept the others waiting](clients/a-forward-that-never-ran-kept-others-waiting.md)
 - 2027-01-10 [A write that had just begun failed a Go block](clients/a-write-that-had-just-begun-failed-a-block.md)
+- 2027-01-10 [A queued registration with no name was orphaned (ZC14)](clients/a-nameless-registration-was-orphaned.md)
+- 2027-01-10 [A caller that was refused still held a shared coflow (YR1)](clients/a-refused-caller-held-a-shared-coflow.md)
 
 ## Streams and files
 

@@ -56,7 +56,10 @@ func relay[In any](s *Server, call func(context.Context, *client.Client, In) (an
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		out, err := call(ctx, caller, in)
-		if err != nil {
+		if drawn, is := errors.AsType[unansweredAs](err); is {
+			refuseWithName(w, relayed(drawn.error), drawn.name)
+			return
+		} else if err != nil {
 			refuse(w, relayed(err))
 			return
 		}
@@ -121,7 +124,9 @@ func credentialOf(ctx context.Context) homes.Credential {
 }
 
 // register names this host as an entrance, which makes the coflow one of connections.
+// A caller that gives no name makes a new coflow with each try, so none is left in the queue for it.
 func (s *Server) register(ctx context.Context, caller *client.Client, r registration) (any, error) {
+	isNameless := r.Name == ""
 	r.Name = cmp.Or(r.Name, rand.Text())
 	if r.keptAliveMs != 0 {
 		r.IdleMs = r.keptAliveMs
@@ -135,23 +140,35 @@ func (s *Server) register(ctx context.Context, caller *client.Client, r registra
 	if young != nil && r.Provisional && young.Caller == r.Caller && s.home.Redeem(ctx, young) {
 		return admission{young.ID, young.Ticket, r.Name, true}, nil
 	}
-	if err := s.home.AwaitSaved(ctx, by, r.Name, 0); err != nil {
-		return nil, err
+	var cf client.Coflow
+	err := s.home.AwaitSaved(ctx, by, r.Name, 0)
+	if err == nil {
+		cf, err = caller.TryRegister(ctx, client.Registration{
+			Name: r.Name, Job: r.Job, Urgency: client.Urgency(r.Urgency), Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller,
+		})
 	}
-	cf, err := caller.TryRegister(ctx, client.Registration{
-		Name: r.Name, Job: r.Job, Urgency: client.Urgency(r.Urgency), Continues: r.Continues, IdleTimeout: idle, Entrances: here, Caller: r.Caller,
-	})
 	switch {
+	case isNameless && isUnanswered(err):
+		return nil, unansweredAs{err, r.Name}
 	case err != nil:
 		return nil, err
 	case cf.State == client.Cancelled:
 		return nil, &tunnel.Error{Code: tunnel.Cancelled, Message: fmt.Sprintf("coflow %d was cancelled: %s", cf.ID, cf.Reason)}
-	case cf.State.Ended() || cf.Sealed:
+	case cf.State.Ended() || cf.Sealed && r.Caller == 0: // The leader has refused a new caller, and a sealed coflow waits for a known one.
 		return nil, &tunnel.Error{Code: tunnel.CoflowClosed, Message: fmt.Sprintf("coflow %d takes no more tunnels: register under a new name", cf.ID)}
+	case cf.State == client.Queued && isNameless:
+		_, _ = s.cancelCoflow(ctx, caller, cancellation{ID: cf.ID, Reason: "it was queued, and has no name by which its job could come back"}) // The home goes on with it.
+		return nil, &tunnel.Error{Code: tunnel.NotAdmitted, Message: "there is no room for the coflow: try again, and give a name to keep a place in the queue"}
 	case cf.State == client.Queued:
 		return nil, &tunnel.Error{Code: tunnel.NotAdmitted, Message: fmt.Sprintf("coflow %d is queued for admission", cf.ID)}
 	}
 	return admission{ID: cf.ID, Ticket: cf.Ticket, Name: r.Name}, nil
+}
+
+// unansweredAs gives a caller the name that was drawn for it, since the registration may yet take effect.
+type unansweredAs struct {
+	error
+	name string
 }
 
 type sealing struct {

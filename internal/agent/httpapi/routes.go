@@ -144,11 +144,16 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	return tunnel.Decode(body, into)
 }
 
-func refuse(w http.ResponseWriter, err error) {
+func refuse(w http.ResponseWriter, err error) { refuseWithName(w, err, "") }
+
+func refuseWithName(w http.ResponseWriter, err error, name string) {
 	e := tunnel.WithCode(err)
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(statusOf(e.Code))
-	json.NewEncoder(w).Encode(e)
+	json.NewEncoder(w).Encode(struct {
+		*tunnel.Error
+		Name string `json:"name,omitempty"`
+	}{e, name})
 }
 
 func statusOf(c tunnel.Code) int {
