@@ -2,6 +2,8 @@
 
 2027-01-10
 
+Status: current
+
 ## The problem
 
 Three answers told a caller that something was safe while one machine had the only record of it.
