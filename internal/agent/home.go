@@ -46,6 +46,13 @@ func (a *Agent) AwaitOutage(ctx context.Context) bool {
 	}
 }
 
+// MayBeDelivered is [host.Coflows.MayBeDelivered].
+func (a *Agent) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.core.Coflows.MayBeDelivered(id, acceptBroken)
+}
+
 // DepositCall reports whether another host's home has synced a call before ctx has ended. None takes more than wire.MaxText.
 func (a *Agent) DepositCall(ctx context.Context, call []byte) bool {
 	return a.deposit(ctx, depositOfCall, call)

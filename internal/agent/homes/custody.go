@@ -25,18 +25,29 @@ const (
 	maxInCustody = 8192
 	// homesTurn is how long a custodian leaves a registration to its home. Nothing waits for the copy while that lives.
 	homesTurn = 10 * time.Second
+	// closingPause is how often a seal looks whether its coflow's last connections have ended.
+	closingPause = 20 * time.Millisecond
 )
 
 // SecureSeal reports whether a job may take its coflow for delivered, although no leader has answered its seal with Received.
 // That is so once no leader is in reach, and the seal is on this host's disk and on a custodian's. Otherwise it returns when ctx
 // ends, or sooner. The token must have a quota here, since nothing else shows it to be good, or outlasts its expiry.
+//
+// A leader would hold the word up for this host, which may be silent for good by then, and end the coflow unverified. But this
+// host is its only entrance, and sees each connection end. So the home checks those itself, and has the seal ask for no more.
 func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealRequest) bool {
 	key := endingKey{trust.HashToken(token), coflow.ID(r.Id)}
-	if !r.Received || !s.beginSecuring(token, key) {
+	if !r.Received || !r.Tunnels || !s.beginSecuring(token, key) {
 		return false
 	}
 	defer s.endSecuring(key)
-	if !s.agent.AwaitOutage(ctx) || !s.PursueSeal(token, r) {
+	s.agent.AwaitOutage(ctx)
+	for ctx.Err() == nil && !s.agent.MayBeDelivered(key.Coflow, r.AcceptBroken) {
+		clock.Pause(ctx, closingPause)
+	}
+	r = proto.CloneOf(r)
+	r.AcceptBroken = true
+	if ctx.Err() != nil || !s.PursueSeal(token, r) {
 		return false
 	}
 	s.mu.Lock()

@@ -67,18 +67,20 @@ type storedEnding struct {
 
 // covers reports whether the leader needs no further call once it has had this one.
 func (e *ending) covers(later *apiv1.HandOverRequest) bool {
-	return e.request.Seal == nil || later.Seal != nil && proto.Equal(e.request.Seal, later.Seal)
+	return e.request.Seal == nil || later.Seal != nil && saysAllOf(e.request.Seal, later.Seal)
 }
 
 // givesWayTo reports whether a later call takes this one's place. Sent first, a seal could end the coflow before a cancel
 // arrived, or end it unverified before its own caller's word did.
 func (e *ending) givesWayTo(later *apiv1.HandOverRequest) bool {
-	if e.request.Seal == nil {
-		return false
-	}
-	withWord := proto.CloneOf(e.request.Seal)
-	withWord.Received = true
-	return later.Seal == nil || proto.Equal(withWord, later.Seal)
+	return e.request.Seal != nil && (later.Seal == nil || saysAllOf(later.Seal, e.request.Seal))
+}
+
+// saysAllOf reports whether a seal is another, or that with Received or AcceptBroken added.
+func saysAllOf(seal, other *apiv1.SealRequest) bool {
+	both := proto.CloneOf(other)
+	both.Received, both.AcceptBroken = both.Received || seal.Received, both.AcceptBroken || seal.AcceptBroken
+	return proto.Equal(both, seal)
 }
 
 // PursueSeal repeats a seal until a leader answers, unless the coflow's cancel is being pursued already. It reports

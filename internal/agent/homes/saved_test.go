@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent"
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
@@ -104,9 +106,31 @@ func TestDeliveredOutlastsItsHost(t *testing.T) {
 	block, err := b.job.Coflow(b.ctx, "", func(s *client.Scope) error { s.ConfirmReceived(); return nil }, client.UntilDelivered())
 	b.check(err)
 	b.destroy(0)
-	b.check(errors.Join(must(b.Inject(b.ctx, fault.RebootHost, 1))(), must(b.Inject(b.ctx, fault.RebootHost, 2))(), revive()))
+	rebootFirst, rebootSecond := must(b.Inject(b.ctx, fault.RebootHost, 1)), must(b.Inject(b.ctx, fault.RebootHost, 2))
+	b.check(revive())
+	must(b.Leader(b.ctx))
+	time.Sleep(2 * time.Second) // The leader then misses the home, and would hold a mere word up for it.
+	b.check(errors.Join(rebootFirst(), rebootSecond()))
 	for _, id := range append(all, block.ID) {
 		b.expectEnd(id, client.Complete)
+	}
+}
+
+// K202. The leader would not complete this coflow, so no host may promise that.
+func TestAHostSaysNoDeliveredWhileItsUploadIsUnread(t *testing.T) {
+	b := newTestbed(t)
+	cf := b.post("/v1/register", nil)
+	server := must(net.Listen("tcp", net.JoinHostPort(b.TunnelTarget(2), "9000")))
+	defer server.Close()
+	port := must(tunnel.Open(b.ctx, must(b.TunnelAPI(0)), tunnel.Request{Ticket: cf.Ticket, Host: "h2", Port: 9000}))
+	defer port.Close()
+	near := must(net.Dial("tcp", port.Address))
+	defer near.Close()
+	must(near.Write([]byte(payload)))
+	defer must(server.Accept()).Close()
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if got := b.post("/v1/seal", untilDelivered(cf.ID)); got.Error != "no_coordinator" {
+		t.Errorf("the seal gave %+v", got)
 	}
 }
 

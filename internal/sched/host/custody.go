@@ -60,3 +60,17 @@ func (a *Acks) hasReceived(c *hostCoflow, key coflow.FlowKey) bool {
 	ended, known := c.ports[coflow.Ingress].outcomes.Find(key)
 	return known && ended.Err == nil || a.wasDelivered(c, key)
 }
+
+// MayBeDelivered reports whether this host knows nothing against a job's word for a coflow: no other ending and, unless the job
+// accepts those, no connection that is open or has broken.
+func (cs *Coflows) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
+	switch c := cs.byID[id]; {
+	case c == nil:
+		state := cs.closed.StateOf(id)
+		return !state.Ended() || state == coflow.Complete
+	case c.state.Ended():
+		return c.state == coflow.Complete
+	default:
+		return acceptBroken || c.tally.Open() == 0 && c.tally.Report(id).Outcome != coflow.Lost
+	}
+}

@@ -11,6 +11,9 @@
 **Fix.** By [the rule](../../decisions/saved-means-the-log-or-two-disks.md), it answers only once no leader is in reach, and its own disk and another host's have the seal. That host takes it to the leader too, with the registration if that is still owed, so a cut of the block's host does not hold the coflow up.
 The token must have a quota on the host, and no other seal or cancel of the coflow may be waiting there. The Go client had the same mistake, and now asks the same function.
 
-**Tests.** `TestDeliveredOutlastsItsHost`, `TestAHostThatIsAloneSaysOfNothingThatItIsDelivered` and `TestACustodianRelaysOnlyWhatAHomeHasSigned` in `agent/homes`.
+**A second cause.** On the same day the leader began to hold a seal with `received` alone up for a silent entrance, and to end it unverified after a minute. The custodian's copy then made a long cut worse, which our own test showed on crowded cores.
+The block's host is the coflow's only entrance. So it now checks itself that no connection is open or has broken, and adds `accept_broken` to the seal that it promises. A break that only the far host knows of no longer holds that coflow up.
+
+**Tests.** `TestDeliveredOutlastsItsHost`, `TestAHostSaysNoDeliveredWhileItsUploadIsUnread`, `TestAHostThatIsAloneSaysOfNothingThatItIsDelivered` and `TestACustodianRelaysOnlyWhatAHomeHasSigned` in `agent/homes`.
 
 **Cost.** In an outage, a round trip and a sync, and at its start a wait of up to a second.
