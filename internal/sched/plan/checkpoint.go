@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -29,12 +28,8 @@ const (
 // A CheckpointNumber rises with each checkpoint, by the number of turns that it has taken.
 type CheckpointNumber uint64
 
-const (
-	// Round is by how much the number rises while every coflow has its turn.
-	Round CheckpointNumber = shards
-	// noCheckpoint is later than any.
-	noCheckpoint CheckpointNumber = math.MaxUint64
-)
+// Round is by how much the number rises while every coflow has its turn.
+const Round CheckpointNumber = shards
 
 // LastCheckpoint returns the number of the last one that was taken.
 func (p *Planner) LastCheckpoint() CheckpointNumber { return CheckpointNumber(p.checkpoints) }

@@ -12,5 +12,6 @@
 
 **Tests.** `TestASuccessOutlastsItsHostAndTheLeader` in `agent/homes`, and `TestWithNoLeaderASuccessWaitsForASecondMachine` in `agent`. `TestASuccessSurvivesTheLossOfAllItsRecords` in `test/disks` seals without `received` again.
 Four tests of `agent` had their flows succeed with no leader and no second agent, and were each given one more host.
+So was `TestASuccessSurvivesAPowerCut`, whose custodian is killed before the leader returns. Without one it still passed, but only as its readers timed out: a Go reader that has every byte gets `io.EOF` when its context ends (T220), and only `Confirm` tells the two apart.
 
 **Cost.** A commit in place of a sync. A host that reaches nobody finishes no stream. The rule's entry has each path.
