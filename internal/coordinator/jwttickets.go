@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -19,37 +20,61 @@ import (
 // Each stand-in and ID is the first of a series that has not been revoked. So those revocations must never expire.
 // A restore rewinds those series, so agents then take a ticket of an earlier epoch only if its stand-in is a present rule's.
 
-// An issuersRule is a rule, with all that tells its issuer's JWTs from another's.
+// An issuersRule is a rule, with all that tells its issuer's JWTs from another's. That takes the name, since Kubernetes
+// clusters share one URL.
 type issuersRule struct {
-	url, audience string
+	name, url, audience string
 	registry.Rule
 }
 
 func rulesOf(issuers []registry.Issuer) (rules []issuersRule) {
 	for _, i := range issuers {
 		for _, rule := range i.Rules {
-			rules = append(rules, issuersRule{i.URL, i.Audience, rule})
+			rules = append(rules, issuersRule{i.Name, i.URL, i.Audience, rule})
 		}
 	}
 	return rules
 }
 
-// revocableToken returns the token whose revocation voids what the caller is about to get.
-func (c call) revocableToken(s *registry.Setup) (trust.TokenHash, error) {
+// unnamed returns the rule as protocol 14 knew it, whose tickets and quotas outlast the upgrade.
+func (r issuersRule) unnamed() issuersRule {
+	r.name = ""
+	return r
+}
+
+// A credential is what a standing ticket or a quota rests on.
+type credential struct {
+	token trust.TokenHash // whose revocation voids them
+	ends  time.Time       // or zero
+}
+
+// lasts returns how much of a usual lifetime the credential has left. Nobody would revoke one that has expired.
+func (c credential) lasts(now time.Time, usual time.Duration) time.Duration {
+	if c.ends.IsZero() {
+		return usual
+	}
+	return min(usual, c.ends.Sub(now))
+}
+
+func (c call) credential(s *registry.Setup) (credential, error) {
 	if !issuer.IsJWT(c.secret) {
-		return c.token, nil
+		stored := credential{token: c.token}
+		if end := s.ExpiryOf(c.token); end != 0 {
+			stored.ends = time.Unix(end, 0)
+		}
+		return stored, nil
 	}
 	admitted, err := c.term.issuers.Identify(c.secret)
-	rule := issuersRule{admitted.URL, admitted.Audience, admitted.Rule}
+	rule := issuersRule{admitted.Issuer, admitted.URL, admitted.Audience, admitted.Rule}
 	if err != nil || rule.As != c.by || !slices.Contains(rulesOf(s.Issuers), rule) {
-		return trust.TokenHash{}, unavailable(errors.New("the JWT has just expired, or its issuer has changed"))
+		return credential{}, unavailable(errors.New("the JWT has just expired, or its issuer has changed"))
 	}
-	return rule.standIn(s), nil
+	return credential{rule.standIn(s), admitted.Until}, nil
 }
 
 func (r issuersRule) issuersID(s *registry.Setup) trust.TokenHash {
 	for n := 0; ; n++ {
-		id, _ := trust.HashOfID(trust.HashToken(fmt.Sprintf("issuer %q %q %d", r.url, r.audience, n)).ID())
+		id, _ := trust.HashOfID(trust.HashToken(fmt.Sprintf("issuer %s%q %q %d", r.name, r.url, r.audience, n)).ID())
 		if !s.HasRevoked(id) {
 			return id
 		}
@@ -72,7 +97,7 @@ func (r issuersRule) standIn(s *registry.Setup) trust.TokenHash {
 // standIns returns the fingerprints of those of the present rules.
 func standIns(s *registry.Setup) (all []uint64) {
 	for _, rule := range rulesOf(s.Issuers) {
-		all = append(all, rule.standIn(s).Fingerprint())
+		all = append(all, rule.standIn(s).Fingerprint(), rule.unnamed().standIn(s).Fingerprint())
 	}
 	return all
 }
@@ -86,24 +111,48 @@ func (c call) ticketsEpoch(s *registry.Setup) uint64 {
 	return s.Epoch
 }
 
-// revokeShutOut completes a change of the issuers. New keys revoke nothing, since replacing those is routine.
+// revokeShutOut completes a change of the issuers. A rule that goes takes its tickets and quotas with it. One that stays
+// but may admit fewer JWTs, as with new keys, loses only its quotas, since replacing keys is routine.
 func revokeShutOut(old *registry.Setup, change *registry.Configure) {
 	revoked := slices.Clone(old.Revoked)
-	revoke := func(token trust.TokenHash) {
-		if e := (registry.Expiry{Token: token, At: math.MaxInt64}); !slices.Contains(revoked, e) {
-			revoked = append(revoked, e)
-			change.Revoked = &revoked
-		}
-	}
 	kept := rulesOf(*change.Issuers)
-	for _, rule := range rulesOf(old.Issuers) {
-		if slices.Contains(kept, rule) {
-			continue
+	revoke := func(rule issuersRule, until int64) {
+		tokens := []trust.TokenHash{rule.standIn(old)}
+		isSibling := func(r issuersRule) bool {
+			return (r.name == rule.name || rule.name == "") && r.url == rule.url && r.audience == rule.audience
 		}
-		revoke(rule.standIn(old))
-		isSibling := func(r issuersRule) bool { return r.url == rule.url && r.audience == rule.audience }
 		if !slices.ContainsFunc(kept, isSibling) {
-			revoke(rule.issuersID(old))
+			tokens = append(tokens, rule.issuersID(old))
+		}
+		for _, token := range tokens {
+			if e := (registry.Expiry{Token: token, At: until}); !slices.Contains(revoked, e) {
+				revoked = append(revoked, e)
+				change.Revoked = &revoked
+			}
 		}
 	}
+	unnamedTicketsEnd := time.Now().Add(revokedFor).Unix()
+	var shutOut []registry.TokenHash
+	for n, before := range old.Issuers {
+		for _, rule := range rulesOf(old.Issuers[n : n+1]) {
+			stillAdmits := func(after registry.Issuer) bool {
+				return after.Name == before.Name && issuer.KeepsKeys(before, after) && !isOvertaken(rule.Rule, before.Rules, after.Rules)
+			}
+			if !slices.Contains(kept, rule) {
+				revoke(rule, math.MaxInt64)
+				revoke(rule.unnamed(), unnamedTicketsEnd)
+			} else if !slices.ContainsFunc(*change.Issuers, stillAdmits) {
+				shutOut = append(shutOut, rule.standIn(old), rule.unnamed().standIn(old))
+			}
+		}
+	}
+	change.ShutOut = &shutOut
+}
+
+// isOvertaken reports whether a rule that is in both lists has a new one ahead of it, which may take its JWTs for another tenant's.
+func isOvertaken(rule registry.Rule, before, after []registry.Rule) bool {
+	wereAhead := before[:slices.Index(before, rule)]
+	return slices.ContainsFunc(after[:slices.Index(after, rule)], func(ahead registry.Rule) bool {
+		return !ahead.As.Admin && ahead.As != rule.As && !slices.Contains(wereAhead, ahead)
+	})
 }

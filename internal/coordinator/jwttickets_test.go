@@ -1,8 +1,12 @@
 package coordinator_test
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/agent/directory"
 	"github.com/shufflefair/shufflefair/internal/auth/issuer/issuertest"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
@@ -133,4 +137,103 @@ func removeAfterTwoRestores(t *testing.T, wasRemovedBetween bool) (*cluster, str
 		t.Error("agents take the ticket")
 	}
 	return c, ticket
+}
+
+// YO4
+func TestAStandingTicketExpiresWithItsJWT(t *testing.T) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin, node := patient(t), connect(t, c, "admin"), must(trust.LoadNode(c.Host("h0")))(t)
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann")))(t)
+	ticket := must(admin.As(sso.JWT("ann")).StandingTicket(ctx))(t)
+	_, early := node.CheckTicket(ticket, time.Now().Add(55*time.Minute))
+	if _, late := node.CheckTicket(ticket, time.Now().Add(61*time.Minute)); early != nil || late == nil {
+		t.Errorf("before its JWT's end it gets %v, and afterwards %v", early, late)
+	}
+}
+
+func renamed(name string, request *apiv1.PutIssuerRequest) *apiv1.PutIssuerRequest {
+	request.Issuer.Name = name
+	return request
+}
+
+// YO3. Two Kubernetes clusters differ only in their keys.
+func TestRemovingOneOfTwinIssuersVoidsOnlyItsTickets(t *testing.T) {
+	t.Parallel()
+	c, prod, old := coordinatortest.New(t, 1), issuertest.New(t), issuertest.New(t)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	must(admin.Admin().PutIssuer(ctx, renamed("prod", prod.Rules("ads", "ann"))))(t)
+	must(admin.Admin().PutIssuer(ctx, renamed("old", old.Rules("ads", "ann"))))(t)
+	prods, olds := must(admin.As(prod.JWT("ann")).StandingTicket(ctx))(t), must(admin.As(old.JWT("ann")).StandingTicket(ctx))(t)
+	must(admin.Admin().RemoveIssuer(ctx, &apiv1.RemoveIssuerRequest{Name: "old"}))(t)
+	if kept, removed := refusal(t, c, prods), refusal(t, c, olds); kept != nil || removed == nil {
+		t.Errorf("the kept issuer's ticket gets %v, and the removed one's %v", kept, removed)
+	}
+}
+
+func TestAJWTsTicketOfProtocol14LastsUntilItsRuleGoes(t *testing.T) {
+	t.Parallel()
+	c, sso := coordinatortest.New(t, 1), issuertest.New(t)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", "ann", "bob")))(t)
+	claims := must(trust.ReadTicket(must(admin.As(sso.JWT("ann")).StandingTicket(ctx))(t)))(t)
+	claims.Token = 0xe06aa68cd075dfc7 // The stand-in that protocol 14 drew for this rule.
+	must(0, c.Members[0].BackUpState()())(t)
+	for _, left := range []string{"ann", "bob"} {
+		must(admin.Admin().PutIssuer(ctx, sso.Rules("ads", left)))(t)
+		agents := directory.New(c.Members[0].Directory(), nil)
+		if err := agents.CheckAccess(claims); (err == nil) != (left == "ann") {
+			t.Errorf("with the rule for %s, ann's ticket gets %v", left, err)
+		}
+	}
+}
+
+// YO10
+func TestAJWTsQuotaEndsOnlyIfTheChangeMayShutItOut(t *testing.T) {
+	t.Parallel()
+	own, other := issuertest.New(t), issuertest.New(t)
+	admins := func(group string) *apiv1.Rule { return &apiv1.Rule{Claim: "groups", Value: group, Admin: true} }
+	behind := func(first *apiv1.Rule, request *apiv1.PutIssuerRequest) *apiv1.PutIssuerRequest {
+		request.Issuer.Rules = slices.Insert(request.Issuer.Rules, 0, first)
+		return request
+	}
+	withKeys := func(of ...issuertest.Issuer) *apiv1.PutIssuerRequest {
+		var all, one struct{ Keys []any }
+		for _, i := range of {
+			one.Keys = nil
+			must(0, json.Unmarshal([]byte(i.Rules("").Issuer.Keys), &one))(t)
+			all.Keys = append(all.Keys, one.Keys...)
+		}
+		request := own.Rules("ads", "ann")
+		request.Issuer.Keys = string(must(json.Marshal(all))(t))
+		return request
+	}
+	c := coordinatortest.New(t, 1)
+	ctx, admin, pass := patient(t), connect(t, c, "admin"), must(trust.LoadNode(c.Host("h0")))(t).Pass()
+	api := func(who *client.Client) apiv1.CoflowServiceClient {
+		return client.Service(who, apiv1.NewCoflowServiceClient)
+	}
+	for n, step := range []struct {
+		what   string
+		change *apiv1.PutIssuerRequest
+		ends   bool
+	}{
+		{"another issuer's rules are replaced", renamed("other", behind(admins("b"), other.Rules("ads"))), false},
+		{"another issuer's keys are replaced", renamed("other", behind(admins("a"), issuertest.New(t).Rules("ads", "ann"))), false},
+		{"its own issuer's administrators change", behind(admins("b"), own.Rules("ads", "ann")), false},
+		{"its own issuer gets a further key", withKeys(other, own), false},
+		{"its key is withdrawn", withKeys(other), true},
+		{"its rule is removed", own.Rules("ads", "bob"), true},
+		{"another tenant's rule goes ahead", behind(&apiv1.Rule{Claim: "sub", Value: "a*", Tenant: "search"}, own.Rules("ads", "ann")), true},
+	} {
+		must(admin.Admin().PutIssuer(ctx, behind(admins("a"), own.Rules("ads", "ann"))))(t)
+		must(admin.Admin().PutIssuer(ctx, renamed("other", behind(admins("a"), other.Rules("ads", "ann")))))(t)
+		request := &apiv1.LeaseQuotaRequest{Pass: pass, Slots: 4, Key: slices.Repeat([]byte{byte(n + 1)}, 32)}
+		first := must(api(admin.As(own.JWT("ann"))).LeaseQuota(ctx, request))(t).Quota.GetFirstId()
+		must(admin.Admin().PutIssuer(ctx, step.change))(t)
+		news := must(api(admin).LeaseQuota(ctx, &apiv1.LeaseQuotaRequest{Tenant: "ads", Held: first}))(t).News
+		if first == 0 || news.Recalled != step.ends {
+			t.Errorf("when %s, quota %d has the news %v", step.what, first, news)
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/shufflefair/shufflefair/internal/auth/issuer"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
@@ -176,11 +175,11 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	if !t.isMember(agent) {
 		return nil, errNotAnAgent
 	}
-	token, err := c.revocableToken(t.Setup())
+	shown, err := c.credential(t.Setup())
 	if err != nil {
 		return nil, err
 	}
-	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: token}, Reserve: t.reserve}
+	command := registry.Delegate{Quota: registry.Quota{Tenant: tenant, Home: agent.Host, Slots: int(request.Slots), Token: shown.token}, Reserve: t.reserve}
 	if request.Slots > 0 && len(request.Key) != len(command.Key) || len(request.Release) > maxReleased {
 		return nil, invalid("request: give an Ed25519 key with the slots, and release at most %d quotas", maxReleased)
 	}
@@ -212,9 +211,10 @@ func (c call) delegate(ctx context.Context, tenant coflow.Tenant, request *apiv1
 	setup := t.Setup()
 	template := setup.Template(quota)
 	named, _ := setup.Tenant(tenant)
+	lifetime := shown.lasts(time.Now(), coflow.QuotaLifetime)
 	endorsed, err := t.node.Trust.EndorseQuotaKey(quota.Key, template, time.Now())
 	return &apiv1.Quota{
-		FirstId: uint64(quota.First), Slots: uint32(quota.Slots), Lifetime: durationpb.New(c.quotaLifetime()), EndorsedKey: endorsed,
+		FirstId: uint64(quota.First), Slots: uint32(quota.Slots), Lifetime: durationpb.New(lifetime), EndorsedKey: endorsed,
 		Tenant: uint32(tenant), TenantName: named.Name, Weight: template.Weight, Life: uint64(template.Life), Branch: uint64(template.Branch),
 	}, err
 }
@@ -305,17 +305,6 @@ func (t *term) awaitIDs(ctx context.Context) bool {
 		return false
 	}
 	return wait <= 0 || clock.Pause(ctx, wait)
-}
-
-// quotaLifetime ends with the caller's token, if that is sooner than usual.
-func (c call) quotaLifetime() time.Duration {
-	switch end := c.term.Setup().ExpiryOf(c.token); {
-	case issuer.IsJWT(c.secret):
-		return min(coflow.QuotaLifetime, time.Until(c.term.issuers.Expiry(c.secret)))
-	case end != 0:
-		return min(coflow.QuotaLifetime, time.Until(time.Unix(end, 0)))
-	}
-	return coflow.QuotaLifetime
 }
 
 // fenceQuotas ends the quotas of homes that are gone.

@@ -957,3 +957,6 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZG9: An export was too long to apply](tools/an-export-was-too-long-to-apply.md)
 - 2027-01-10 [ZG8: A name of digits hit another tenant's coflow](tools/a-number-hit-another-tenant.md)
 - 2027-01-10 [ZG12: A name reordered a terminal's line](tools/a-name-reordered-a-line.md)
+- 2027-01-10 [YO10: An edit of one issuer voided the provisional tickets of another's JWTs](security/another-issuers-edit-voided-tickets.md)
+- 2027-01-10 [YO4: A standing ticket outlived its JWT by 14 days](security/a-ticket-outlived-its-jwt.md)
+- 2027-01-10 [YO3: Removing one of two Kubernetes issuers voided none of its tickets](security/twin-issuers-shared-their-tickets.md)

@@ -59,7 +59,7 @@ type issuerSet struct {
 
 // An Admission says by which rule a JWT is accepted, and until when.
 type Admission struct {
-	URL, Audience string // its issuer's
+	Issuer, URL, Audience string // its issuer's name, and so on
 	registry.Rule
 	Until time.Time
 }
@@ -121,14 +121,6 @@ func (s *Issuers) Identify(token string) (Admission, error) {
 	return a, nil
 }
 
-// Expiry returns when a JWT ends that Identify has just accepted, or the zero time if it is not remembered.
-func (s *Issuers) Expiry(token string) time.Time {
-	t := s.current.Load()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.admitted[sha256.Sum256([]byte(token))].Until
-}
-
 func (t *issuerSet) admit(token string) (Admission, error) {
 	// The claims are read unchecked only to choose an issuer, and to tell a stale token from one that new keys might prove.
 	var claimed jwt.Claims
@@ -179,7 +171,7 @@ func admitBy(i registry.Issuer, verifier *oidc.IDTokenVerifier, token string) (A
 	}
 	for _, rule := range i.Rules {
 		if matches(rule, claims[rule.Claim]) {
-			return Admission{i.URL, i.Audience, rule, verified.Expiry}, nil
+			return Admission{i.Name, i.URL, i.Audience, rule, verified.Expiry}, nil
 		}
 	}
 	return Admission{}, fmt.Errorf("no rule of issuer %s admits subject %.200q: ask an administrator for one", i.Name, verified.Subject)

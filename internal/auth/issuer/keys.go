@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,18 @@ func Check(ctx context.Context, i registry.Issuer) error {
 		return fmt.Errorf("issuer %s has no public key for signatures", i.Name)
 	}
 	return err
+}
+
+// KeepsKeys reports whether an issuer, after a change, still has every key that it had. It does not touch the network.
+func KeepsKeys(before, after registry.Issuer) bool {
+	if before.Keys == "" || after.Keys == "" {
+		return before.Keys == after.Keys && before.CA == after.CA
+	}
+	had, _ := publicKeys(context.Background(), before) // Check has read both.
+	has, _ := publicKeys(context.Background(), after)
+	return !slices.ContainsFunc(had, func(key crypto.PublicKey) bool {
+		return !slices.ContainsFunc(has, key.(interface{ Equal(crypto.PublicKey) bool }).Equal)
+	})
 }
 
 // verifierFor returns a verifier that never touches the network. The library's own would fetch the keys again for each

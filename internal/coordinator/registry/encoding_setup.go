@@ -52,6 +52,9 @@ func encodeConfigure(c Configure) *storev1.Configure {
 	if c.Issuers != nil {
 		out.Issuers = &storev1.Issuers{All: each(*c.Issuers, encodeIssuer)}
 	}
+	if c.ShutOut != nil {
+		out.ShutOut = &storev1.Tokens{All: each(*c.ShutOut, encodeToken)}
+	}
 	return out
 }
 
@@ -96,6 +99,9 @@ func (d *decoder) configure(in *storev1.Configure) Configure {
 	}
 	if in.Issuers != nil {
 		c.Issuers = new(each(in.Issuers.All, decodeIssuer))
+	}
+	if in.ShutOut != nil {
+		c.ShutOut = new(each(in.ShutOut.All, d.token))
 	}
 	return c
 }

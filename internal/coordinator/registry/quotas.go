@@ -121,8 +121,16 @@ func (s *Setup) allows(q Quota) bool {
 	return tenant && host && !s.HasRevoked(q.Token)
 }
 
-// mayShutOut reports whether a quota may be that of a JWT which an earlier setup took, and this one does not. The log has
-// only the JWT's hash, so any issuer that could have vouched for the tenant counts.
+// shutsOut reports whether a change of the issuers ends a quota.
+func (c Configure) shutsOut(q Quota, before, after *Setup) bool {
+	if c.ShutOut != nil {
+		return slices.Contains(*c.ShutOut, q.Token)
+	}
+	return after.mayShutOut(q, before)
+}
+
+// mayShutOut replays the changes of protocols 13 and 14, which did not say whose quotas they end. Any changed issuer that
+// could have vouched for the tenant counted.
 func (s *Setup) mayShutOut(q Quota, before *Setup) bool {
 	if _, stored := before.Caller(q.Token); stored || before.Protocol() < compat.Committed {
 		return false
@@ -169,9 +177,9 @@ func (r *Registry) countSlots(q Quota, sign int) {
 
 // dropQuotas ends the quotas that the setup no longer allows, and so makes their unredeemed tickets void. It returns the
 // order up to which hosts must now ask before they serve a ticket, or 0.
-func (r *Registry) dropQuotas(now coflow.Time, before *Setup) (voidUpTo coflow.Arrival) {
+func (r *Registry) dropQuotas(now coflow.Time, c Configure, before *Setup) (voidUpTo coflow.Arrival) {
 	r.quotas = slices.DeleteFunc(r.quotas, func(q Quota) bool {
-		dropped := !r.setup.allows(q) || r.setup.mayShutOut(q, before)
+		dropped := !r.setup.allows(q) || c.shutsOut(q, before, r.setup)
 		if dropped {
 			r.countSlots(q, -1)
 			voidUpTo = max(r.clock, coflow.Arrival(0).Add(now)).Add(revocationSpread)

@@ -239,6 +239,7 @@ type Configure struct {
 	Expiries *[]Expiry
 	Revoked  *[]Expiry
 	Issuers  *[]Issuer
+	ShutOut  *[]TokenHash // goes with Issuers, and ends the quotas of these stand-ins for JWTs
 	Uplinks  *[]Uplink
 	Owners   *[]coflow.OwnerRule
 	Calls    []AdminCall // added
@@ -289,7 +290,7 @@ func (c Configure) apply(r *Registry, now coflow.Time) (Coflow, error) {
 		r.openAccounts(now, before.Protocol())
 	}
 	cluster := r.cluster()
-	cluster.ClosedUpTo = r.dropQuotas(now, before)
+	cluster.ClosedUpTo = r.dropQuotas(now, c, before)
 	r.observer.Configure(cluster)
 	r.admitQueued(now)
 	return Coflow{}, nil
