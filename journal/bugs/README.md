@@ -960,3 +960,5 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [YO10: An edit of one issuer voided the provisional tickets of another's JWTs](security/another-issuers-edit-voided-tickets.md)
 - 2027-01-10 [YO4: A standing ticket outlived its JWT by 14 days](security/a-ticket-outlived-its-jwt.md)
 - 2027-01-10 [YO3: Removing one of two Kubernetes issuers voided none of its tickets](security/twin-issuers-shared-their-tickets.md)
+- 2027-01-10 [YO2: Under systemd, a daemon that crashed was never restarted](tools/a-crashed-daemon-stayed-down.md)
+- 2027-01-10 [YO7: After the way back from an upgrade, no agent started](tools/the-way-back-left-no-agent.md)
