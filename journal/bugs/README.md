@@ -962,3 +962,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [YO3: Removing one of two Kubernetes issuers voided none of its tickets](security/twin-issuers-shared-their-tickets.md)
 - 2027-01-10 [YO2: Under systemd, a daemon that crashed was never restarted](tools/a-crashed-daemon-stayed-down.md)
 - 2027-01-10 [YO7: After the way back from an upgrade, no agent started](tools/the-way-back-left-no-agent.md)
+- 2027-01-10 [YO6: The chart wrote a file that no node could read](tools/helm-wrote-a-float.md)
+- 2027-01-10 [YO1: `helm upgrade` to a higher protocol never finished](tools/helm-upgrade-stalled.md)
+- 2027-01-10 [YO11: Doctor passed an upgrade that had missed a host](tools/doctor-passed-a-missed-host.md)
+- 2027-01-10 [YO12: Without a file, doctor vouched for coordinators that it had not probed](tools/doctor-skipped-the-members.md)
+- 2027-01-10 [YO9: After lost credentials, `join` as root locked the agent out](tools/join-locked-the-agent-out.md)
+- 2027-01-10 [Restore took the backup of another cluster of the same name](tools/restore-took-a-strangers-backup.md)

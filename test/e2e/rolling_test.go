@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -121,7 +122,7 @@ type upgradeSite struct {
 func newUpgradeSite(t *testing.T) upgradeSite {
 	installed := installEverywhere(t, thisRelease(t), "c0", "c1", "c2", "h0", "h1", "h2")
 	return upgradeSite{site{cluster.ForTest(t, cluster.Options{
-		Hosts: 3, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}}, Executable: installed.executable,
+		Hosts: 3, Capacity: capacity, Tenants: []config.Tenant{{Name: "ann", Weight: 1}}, Executable: installed.executable, Metrics: true,
 		Edit: func(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 7337, Last: 7337}} },
 	})}, installed}
 }
@@ -236,6 +237,37 @@ func TestReleasesOfOneProtocolMixAndAHigherOneTakesOverTheDisks(t *testing.T) {
 	s.await(t, far, "show old-clients-with-a-new-leader --tenant ann", 0, "complete")
 	s.copyFile(t, far, "after-the-upgrade")
 	s.refusesDisk(t, this, "run the release that wrote it")
+}
+
+// YO1 and YO11. Kubernetes replaces one member at a time, and waits for the chart's probe. The agents' turn misses a drained host.
+func TestARolloutToAHigherProtocolFinishesAndDoctorNamesWhatIsLeft(t *testing.T) {
+	testenv.Long(t)
+	this, far := thisRelease(t), farRelease(t)
+	s := newUpgradeSite(t)
+	chart, err := os.ReadFile("../../deploy/helm/templates/coordinators.yaml")
+	check(t, err)
+	probe := string(regexp.MustCompile(`/readyz[^",]*`).Find(chart))
+	s.await(t, this, "host drain h2", 0)
+	for member := 2; member >= 0; member-- {
+		s.replace(t, far, fault.KillMember, member)
+		address := s.Config.Coordinators[member].Metrics
+		eventually(t, func() error {
+			answer, err := http.Get("http://" + address + probe)
+			if err == nil && answer.Body.Close() == nil && answer.StatusCode != http.StatusOK {
+				err = fmt.Errorf("member %d answers %s", member, answer.Status)
+			}
+			return err
+		})
+		if status, _ := get(t, address, "/readyz"); member == 2 && status == http.StatusOK {
+			t.Error("a lone member of its protocol says that it does its part")
+		}
+	}
+	for host := range 2 {
+		s.replace(t, far, fault.KillAgent, host)
+	}
+	s.await(t, far, "doctor", 1, "ok agents", "failed versions", "(h2)")
+	s.replace(t, far, fault.KillAgent, 2)
+	s.await(t, far, "doctor", 0, "ok versions every node runs far")
 }
 
 func TestAReleaseThatIsTooFarAheadIsRefusedAtOnce(t *testing.T) {

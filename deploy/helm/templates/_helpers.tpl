@@ -3,9 +3,11 @@
 {{- end }}
 
 {{- define "shufflefair.toml" -}}
-{{- /* Helm reads a file's numbers as floats. */ -}}
+{{- /* Helm reads the numbers of a file, and of --reuse-values, as floats. */ -}}
 {{- $inPlace := deepCopy .Values.inPlace -}}
-{{- if kindIs "float64" $inPlace.probe_port }}{{ $_ := set $inPlace "probe_port" (int64 $inPlace.probe_port) }}{{ end -}}
+{{- range $key, $value := $inPlace -}}
+{{- if and (kindIs "float64" $value) (eq $value (floor $value)) }}{{ $_ := set $inPlace $key (int64 $value) }}{{ end -}}
+{{- end -}}
 {{- with $inPlace.unclaimed_ports }}{{ $_ := set $inPlace "unclaimed_ports" (toStrings .) }}{{ end -}}
 {{ required "pass --set-file cluster=cluster/shufflefair.toml" .Values.cluster }}
 {{ if .Values.scheduleInPlace }}{{ toToml (dict "in_place" $inPlace) }}{{ end }}

@@ -78,8 +78,9 @@ spec:
             - {name: raft, containerPort: 7401}
             - {name: agents, containerPort: 7402}
             - {name: metrics, containerPort: 7406}
+          # In an upgrade to a higher protocol, a member cannot catch up until the rollout has gone on to the others.
           readinessProbe:
-            httpGet: {path: /readyz, port: metrics}
+            httpGet: {path: "/readyz?rollout", port: metrics}
             periodSeconds: 2
           livenessProbe:
             httpGet: {path: /healthz, port: metrics}

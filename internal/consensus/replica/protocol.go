@@ -275,6 +275,15 @@ func (a *acknowledger) run(ctx context.Context, first reply) {
 	}
 }
 
+// olderMembersGap is far longer than the pauses between the calls of a member that leads, or that lacks a leader.
+const olderMembersGap = 5 * time.Second
+
+// AwaitsOthersUpgrade reports whether this member has no leader, while others still run an older protocol. No wait mends that.
+func (r *Replica) AwaitsOthersUpgrade() bool {
+	met := time.Duration(r.metOlder.Load())
+	return met != 0 && time.Since(r.started)-met < olderMembersGap && r.Status().Leader == ""
+}
+
 // serve takes one member's messages until it hangs up.
 func (r *Replica) serve(conn net.Conn) {
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -293,6 +302,9 @@ func (r *Replica) serve(conn net.Conn) {
 		return
 	}
 	if err := r.cfg.checkHello(h); err != nil {
+		if h.Protocols.Newest < compat.Oldest && h.Cluster == r.cfg.Cluster {
+			r.metOlder.Store(int64(time.Since(r.started)))
+		}
 		timeout.Reset(helloTimeout)
 		_ = gob.NewEncoder(conn).Encode(reply{Refusal: fmt.Sprintf("%s: %v", r.cfg.Name, err)})
 		_, _ = io.Copy(io.Discard, conn) // Closing with bytes unread could lose the refusal.

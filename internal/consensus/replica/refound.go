@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,10 +22,11 @@ const backupFormat = 1
 // A backup is a backupHeader, as one line of JSON, and then a snapshot of the state machine.
 type backupHeader struct {
 	owner
-	Taken  time.Time        `json:"taken"`
-	Last   Position         `json:"last"`
-	Origin consensus.Origin `json:"origin,omitempty"`
-	SHA256 string           `json:"sha256"`
+	Lineage string           `json:"lineage,omitempty"` // from protocol 15
+	Taken   time.Time        `json:"taken"`
+	Last    Position         `json:"last"`
+	Origin  consensus.Origin `json:"origin,omitempty"`
+	SHA256  string           `json:"sha256"`
 }
 
 func digest(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
@@ -39,7 +41,7 @@ func (r *Replica) Backup(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	header, err := json.Marshal(backupHeader{
-		owner: owner{Format: backupFormat, Cluster: r.cfg.Cluster},
+		owner: owner{Format: backupFormat, Cluster: r.cfg.Cluster}, Lineage: hex.EncodeToString(r.cfg.Lineage),
 		Taken: time.Now().UTC(), Last: r.Status().Last, Origin: r.Status().Origin, SHA256: digest(state.Bytes()),
 	})
 	return append(append(header, '\n'), state.Bytes()...), err
@@ -143,6 +145,10 @@ func load(cfg Config, disk consensus.Disk, sm StateMachine, backup []byte) (Posi
 		header, state, err := readBackup(backup, cfg.Cluster)
 		if err != nil {
 			return Position{}, 0, err
+		}
+		if header.Lineage != "" && header.Lineage != hex.EncodeToString(cfg.Lineage) {
+			return Position{}, 0, fmt.Errorf("%w: the backup is that of another cluster named %q; check the path, or use that cluster's credentials. "+
+				"If all of those are lost, delete \"lineage\" from the backup's first line", ErrForeign, cfg.Cluster)
 		}
 		if disk.Last() != (Position{}) {
 			header.Origin = disk.Snapshot.Origin

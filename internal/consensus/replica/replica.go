@@ -72,6 +72,7 @@ type (
 // Config describes one member.
 type Config struct {
 	Cluster string   // A data directory of another cluster is refused.
+	Lineage []byte   // tells the cluster from others of its name, whose backups are refused
 	Name    string   // this member, which must be among Members
 	Dir     string   // created if need be
 	MemoDir string   // another directory, which is not emptied or rolled back with Dir. It takes the consensus.Memo.
@@ -117,6 +118,7 @@ type Replica struct {
 	unappliedBytes atomic.Int64
 	batchGap       atomic.Int64  // See SetBatchGap.
 	sent, received atomic.Uint64 // messages
+	metOlder       atomic.Int64  // when a member of an older protocol last called, since started, or 0
 	incoming       sync.Map      // from each socket on which a member sends, as a syscall.RawConn, to that member's name
 
 	ctx     context.Context // ends with Close

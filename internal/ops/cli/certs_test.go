@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -21,4 +22,13 @@ func TestNoAdminTokenIsMadeThatCannotBeSaved(t *testing.T) {
 	if after := count(); after != before {
 		t.Errorf("the cluster has %d tokens that nobody holds", after-before)
 	}
+}
+
+// YO12. The certificates of the ports that answer are those for which doctor vouches.
+func TestDoctorProbesEveryMemberWithoutAFile(t *testing.T) {
+	t.Parallel()
+	d := newRunbookTest(t)
+	ports := 1 + 2*len(d.Config.Coordinators) + len(d.Config.Hosts)
+	d.exits(exitOK, fmt.Sprint(ports, " ports answer"),
+		"doctor", "--wait", "20s", "--coordinators", d.Config.Coordinators[0].API, "--ca", d.Layout.CA(), "--token-file", d.Layout.AdminToken())
 }

@@ -85,6 +85,25 @@ func TestAHostThatJoinsAnewTakesWhatTheLeaderHasChanged(t *testing.T) {
 	}
 }
 
+// YO9
+func TestRootJoinsALostHostAnewForTheAgentsUser(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		testenv.Missing(t, "this test needs root, to give files to another user")
+	}
+	const agentsUser = 7400
+	d, dir := newRunbookTest(t), t.TempDir()
+	d.must(os.Chown(dir, agentsUser, agentsUser))
+	d.exits(exitOK, "has joined", d.joinInto(dir)...)
+	for _, name := range []string{trust.NodeFile, trust.RootsFile, config.FileName} {
+		info, err := os.Stat(filepath.Join(dir, name))
+		d.must(err)
+		if owner := info.Sys().(*syscall.Stat_t).Uid; owner != agentsUser {
+			t.Errorf("%s belongs to user %d", name, owner)
+		}
+	}
+}
+
 // RA7
 func TestAJoinThatFailsAfterItsCommitCanBeRepeated(t *testing.T) {
 	t.Parallel()

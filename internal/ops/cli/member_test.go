@@ -223,6 +223,9 @@ func TestRunbookRestoresABackup(t *testing.T) {
 	d.inject(fault.WipeMember, 1)
 	d.inject(fault.WipeMember, 2)
 	d.exits(2, "not a whole backup", d.on("c0", "restore", d.Layout.CA(), "--yes")...)
+	namesake, foreign := newRunbookTest(t), file+".foreign"
+	namesake.exits(0, "saved", namesake.asAdmin("backup", foreign)...)
+	d.exits(2, "another cluster named", d.on("c0", "restore", foreign, "--yes")...)
 	d.exits(0, "1 tenants, 2 hosts", d.on("c0", "restore", file, "--yes")...)
 	d.must(restart())
 

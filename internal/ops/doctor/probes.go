@@ -38,17 +38,33 @@ func (p *probe) run(ctx context.Context, roots []byte) {
 	}
 }
 
+// coordinatorProbes covers those in the file, and the members that it lacks. There may be no file, or no leader to list the members.
+func (e *examination) coordinatorProbes() (probes []*probe) {
+	add := func(name string, addresses ...string) {
+		if slices.ContainsFunc(probes, func(p *probe) bool { return p.name == name }) {
+			return
+		}
+		for _, address := range addresses {
+			if address != "" { // Only a member that answers says where agents reach it.
+				probes = append(probes, &probe{role: trust.Coordinator, name: name, address: address})
+			}
+		}
+	}
+	if e.Config != nil {
+		for _, c := range e.Config.Coordinators {
+			add(c.Name, c.Raft, c.Agents)
+		}
+	}
+	for _, m := range e.status.GetMembers() {
+		add(m.Name, m.Address, m.AgentsAddress)
+	}
+	return probes
+}
+
 // reachability dials every port of every node that should be up, and returns the probes that got through.
 func (e *examination) reachability(ctx context.Context) []*probe {
 	const check = "reachability"
-	var probes []*probe
-	if e.Config != nil {
-		for _, c := range e.Config.Coordinators {
-			probes = append(probes,
-				&probe{role: trust.Coordinator, name: c.Name, address: c.Raft},
-				&probe{role: trust.Coordinator, name: c.Name, address: c.Agents})
-		}
-	}
+	probes := e.coordinatorProbes()
 	for _, h := range e.status.GetHosts() {
 		if h.Live {
 			probes = append(probes, &probe{role: trust.Agent, name: h.Name, address: h.Address})

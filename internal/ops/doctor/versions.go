@@ -19,8 +19,9 @@ func (e *examination) versions() {
 		protocols.add(m.Protocols, m.Name)
 	}
 	for _, h := range e.status.Hosts {
-		// An agent that cannot talk to the leader is not live, so every host that ought to be live counts.
-		if h.Live || !h.Expired && !h.Draining {
+		// An agent that cannot talk to the leader is not live, so every host that ought to be live counts. So does one
+		// that has expired or been drained meanwhile, if its agent is still running.
+		if h.Live || h.Incompatible || !h.Expired && !h.Draining {
 			builds.add(h.Version, h.Name)
 			protocols.add(h.Protocols, h.Name)
 		}

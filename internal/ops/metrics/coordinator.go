@@ -44,7 +44,7 @@ func NewCoordinator(o *coordinator.Options) *Coordinator {
 // Serve listens at the node's address for metrics, if it has one.
 func (m *Coordinator) Serve(c *coordinator.Coordinator, n *config.Node[config.Coordinator]) (*Server, error) {
 	return node{
-		address: n.Self.Metrics, trust: n.Trust, histograms: m.histograms,
+		address: n.Self.Metrics, trust: n.Trust, histograms: m.histograms, outpaces: c.AwaitsOthersUpgrade,
 		problem: func() string { return c.Stats().Replica.Problem },
 		measure: func(s scrape) {
 			s.member(c.Stats())

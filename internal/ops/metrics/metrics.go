@@ -67,6 +67,7 @@ type node struct {
 	address    string
 	trust      *trust.Node
 	problem    func() string // why it is not ready, if it is not
+	outpaces   func() bool   // whether it waits for other nodes to be upgraded; it may be nil
 	measure    func(scrape)
 	histograms []prometheus.Collector
 }
@@ -87,11 +88,14 @@ func (n node) serve(chores ...func(context.Context)) (*Server, error) {
 		n.problem() // The call hangs if the node is deadlocked, so that the check fails.
 		fmt.Fprintln(w, "alive")
 	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if problem := n.problem(); problem != "" {
-			http.Error(w, problem, http.StatusServiceUnavailable)
-		} else {
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		switch problem := n.problem(); {
+		case problem == "":
 			fmt.Fprintln(w, "ready")
+		case r.URL.Query().Has("rollout") && n.outpaces != nil && n.outpaces():
+			fmt.Fprintln(w, "waiting for the other members to be upgraded")
+		default:
+			http.Error(w, problem, http.StatusServiceUnavailable)
 		}
 	})
 	return serve(l, mux, chores...), nil

@@ -113,13 +113,18 @@ func RemoveDrafts(dir string) {
 	}
 }
 
-// WriteFile replaces the file at path with text.
+// WriteFile replaces a node's file with text. If root writes one that was missing, it goes to the directory's owner.
 func WriteFile(path string, text []byte, mode fs.FileMode) error {
 	d, err := Create(path, mode)
 	if err != nil {
 		return err
 	}
 	defer d.Discard()
+	if os.Geteuid() == 0 {
+		if _, err := os.Stat(path); err != nil {
+			GiveToDirectorysOwner(d.File)
+		}
+	}
 	if _, err := d.Write(text); err != nil {
 		return err
 	}

@@ -566,7 +566,9 @@ type Host struct {
 	// It drains, and the connections that nobody claims run unscheduled to and from it.
 	Released bool `protobuf:"varint,30,opt,name=released,proto3" json:"released,omitempty"`
 	// It is set to schedule connections in place, and some or all may run free. Its /readyz says why.
-	InPlaceFault  bool `protobuf:"varint,31,opt,name=in_place_fault,json=inPlaceFault,proto3" json:"in_place_fault,omitempty"`
+	InPlaceFault bool `protobuf:"varint,31,opt,name=in_place_fault,json=inPlaceFault,proto3" json:"in_place_fault,omitempty"`
+	// Its agent is running, and has just been refused for its protocol.
+	Incompatible  bool `protobuf:"varint,32,opt,name=incompatible,proto3" json:"incompatible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *Host) GetReleased() bool {
 func (x *Host) GetInPlaceFault() bool {
 	if x != nil {
 		return x.InPlaceFault
+	}
+	return false
+}
+
+func (x *Host) GetIncompatible() bool {
+	if x != nil {
+		return x.Incompatible
 	}
 	return false
 }
@@ -3556,7 +3565,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\n" +
 	" \x01(\x01R\rreceivedBytes\x12)\n" +
 	"\x10guaranteed_bytes\x18\v \x01(\x01R\x0fguaranteedBytes\x12$\n" +
-	"\x0eat_cap_seconds\x18\f \x01(\x01R\fatCapSeconds\"\xc9\x03\n" +
+	"\x0eat_cap_seconds\x18\f \x01(\x01R\fatCapSeconds\"\xed\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3575,7 +3584,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\adrained\x18\x0e \x01(\bR\adrained\x12\x12\n" +
 	"\x04rack\x18\x0f \x01(\tR\x04rack\x12\x1a\n" +
 	"\breleased\x18\x1e \x01(\bR\breleased\x12$\n" +
-	"\x0ein_place_fault\x18\x1f \x01(\bR\finPlaceFault\"\xe5\x01\n" +
+	"\x0ein_place_fault\x18\x1f \x01(\bR\finPlaceFault\x12\"\n" +
+	"\fincompatible\x18  \x01(\bR\fincompatible\"\xe5\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x1f\n" +
