@@ -196,7 +196,8 @@ func (s insightService) GetOverview(ctx context.Context, _ *apiv1.GetOverviewReq
 		}
 	}
 	for _, t := range setup.Tenants {
-		if share := summary.Shares[t.ID]; call.by.Owns(t.ID) {
+		if call.by.Owns(t.ID) {
+			share := shownShare(setup, summary.Shares, t)
 			o.Shares = append(o.Shares, &apiv1.TenantShare{
 				Tenant: t.Name, Weight: t.Weight, ReceivedBytes: float64(share.Received), GuaranteedBytes: float64(share.Entitled),
 				CoflowSeconds: share.Took.Seconds(), WaitedSeconds: share.Waited.Seconds(), AtCapSeconds: share.AtCap.Seconds(),

@@ -968,3 +968,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [YO12: Without a file, doctor vouched for coordinators that it had not probed](tools/doctor-skipped-the-members.md)
 - 2027-01-10 [YO9: After lost credentials, `join` as root locked the agent out](tools/join-locked-the-agent-out.md)
 - 2027-01-10 [Restore took the backup of another cluster of the same name](tools/restore-took-a-strangers-backup.md)
+- 2027-01-10 [ZO15: Doctor blamed a host for a tenant's cap](tools/doctor-blamed-a-host-for-a-cap.md)
+- 2027-01-10 [ZO7: `report` ignored caps and minimums](tools/report-ignored-caps.md)
+- 2027-01-10 [ZB1: After Back, the dashboard's search box named another query](tools/the-search-box-kept-a-stale-name.md)
+- 2027-01-10 [ZB2: A capped department showed no bytes, and its team was marked as capped](tools/a-departments-row-was-empty.md)
+- 2027-01-10 [ZB3: The dashboard blamed another tenant for a cap](tools/a-tile-blamed-a-tenant-for-a-cap.md)

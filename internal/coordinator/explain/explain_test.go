@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/survey"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/plan"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -201,6 +203,29 @@ func TestWhatIsBlamed(t *testing.T) {
 		}
 		if answer.Limit.String() != "LIMIT_"+test.limit || !strings.Contains(text, test.says) {
 			t.Errorf("%s: %v, want %s and %q:\n%s", name, answer.Limit, test.limit, test.says, text)
+		}
+	}
+}
+
+// ZB3
+func TestAnEndedCoflowsCapIsNamedIfNobodyWasAhead(t *testing.T) {
+	setup, err := new(registry.Setup).After(registry.Configure{Settings: new(coflow.DefaultSettings()), Tenants: []registry.Tenant{
+		{ID: 0, Name: "ads", Weight: 1}, {ID: 1, Name: "data", Weight: 1, Bounds: coflow.Bounds{Cap: coflow.PortRate{Part: 0.2}}}, {ID: 2, Name: "data/etl", Weight: 1},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		tenant string
+		behind time.Duration
+		named  bool
+	}{{"data", time.Second / 25, true}, {"data/etl", 0, true}, {"data", time.Second, false}, {"ads", 0, false}} {
+		e := Evidence{Setup: setup, Summary: new(survey.Summary), Coflow: registry.Coflow{State: coflow.Complete}, Record: &history.Record{
+			Tenant: c.tenant, EndedAt: int64(2 * time.Second), Alone: int64(time.Second), Waited: int64(time.Second),
+			Ahead: []*storev1.HistoryWait{{Tenant: "other", Time: int64(c.behind)}},
+		}}
+		if verdict := e.explainEnded().Verdict; strings.Contains(verdict, "the cap that data has") != c.named {
+			t.Errorf("%+v is told: %s", c, verdict)
 		}
 	}
 }

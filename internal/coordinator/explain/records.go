@@ -14,6 +14,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
+	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -132,9 +133,11 @@ func (s *timeSheet) whose(tenant string) string {
 	return "the tenant " + tenant
 }
 
+func (s *timeSheet) hardlyWaited() bool { return s.Waited < max(time.Millisecond, s.Took/50) }
+
 // waitInBrief is empty if the wait was slight. Otherwise it begins with a space.
 func (s *timeSheet) waitInBrief(who string) string {
-	if s.Waited < max(time.Millisecond, s.Took/50) {
+	if s.hardlyWaited() {
 		return ""
 	}
 	text := fmt.Sprintf(" %s waited %v for the network", who, s.Waited.Round(time.Millisecond))
@@ -247,6 +250,23 @@ func (e *Evidence) endedSheet() *timeSheet {
 	return sheetOf(r)
 }
 
+// capOver names a cap if most of a wait was behind nobody, as it is under one. A record does not say which caps applied then.
+// The result is empty, or begins with a space.
+func (e *Evidence) capOver(s *timeSheet) string {
+	var behindOthers time.Duration
+	for _, w := range history.Ahead(s.Ahead) {
+		behindOthers += time.Duration(w.Time)
+	}
+	tenant, _ := e.Setup.TenantNamed(s.tenant)
+	department, _ := e.Setup.DepartmentOf(tenant)
+	for _, t := range []registry.Tenant{tenant, department} {
+		if t.Cap.IsSet() && !s.hardlyWaited() && behindOthers < s.Waited/2 {
+			return fmt.Sprintf(" The likely cause is the cap that %s has now: `shufflefair tenant list` shows it.", t.Name)
+		}
+	}
+	return ""
+}
+
 func (e *Evidence) explainEnded() *apiv1.ExplainResponse {
 	answer := &apiv1.ExplainResponse{Limit: apiv1.Limit_LIMIT_NONE}
 	if r := e.Record; r != nil {
@@ -257,6 +277,7 @@ func (e *Evidence) explainEnded() *apiv1.ExplainResponse {
 	if s := e.endedSheet(); s != nil && s.Alone+s.Waited > 0 {
 		answer.NetworkTime = &apiv1.NetworkTime{AloneSeconds: s.Alone.Seconds(), WaitedSeconds: s.Waited.Seconds(), Host: e.Record.GetWorstHost()}
 		answer.Verdict += s.waitInBrief("It")
+		answer.Verdict += e.capOver(s)
 		answer.Findings = s.findings()
 	} else if e.Coflow.Service != 0 {
 		answer.Findings = []*apiv1.Finding{{Topic: "unknown", Text: "Where its time went is not known. " +

@@ -262,11 +262,14 @@ func (largeCluster) GetHistory(context.Context, *apiv1.GetHistoryRequest) (*apiv
 
 const longName = "spark/the-nightly-report-of-all-regions/application_1736040000_0042-9f3a11c2/alice/query-17"
 
-func (largeCluster) SumRecords(context.Context, *apiv1.SumRecordsRequest) (*apiv1.SumRecordsResponse, error) {
+func (largeCluster) SumRecords(_ context.Context, request *apiv1.SumRecordsRequest) (*apiv1.SumRecordsResponse, error) {
 	spent := func(waited float64) *apiv1.Spent {
 		return &apiv1.Spent{Coflows: 9, Seconds: 900, WaitedSeconds: waited, Ahead: []*apiv1.TenantAhead{{Tenant: "team-0", Seconds: waited / 2}}}
 	}
 	sum := &apiv1.SumRecordsResponse{Total: spent(400), MayLack: "This may lack coflows."}
+	if request.GetFilter().GetApplication() == "join" { // A cap has held it.
+		sum.Total.Ahead[0].Seconds = 16
+	}
 	for t := range 40 {
 		tenant := fmt.Sprint("team-", t)
 		sum.Tenants = append(sum.Tenants, &apiv1.RecordGroup{Tenant: tenant, Spent: spent(400 / float64(1+t))})
@@ -303,6 +306,12 @@ func TestThePageLeadsWithWaitsAndTellsThemTruly(t *testing.T) {
 	b.await(`/alice on 7337 \(inferred\)\s+–\s+ended.*sealed\s+–\s+unverified/s.test(document.querySelector('#sums').innerText)`)
 	b.await(fmt.Sprintf(`document.querySelector('#choice input').value == %q`, longName))
 	b.fitsAPhone("queries")
+
+	// ZB1. The box has the focus as the address changes.
+	evaluate[string](b, `document.querySelector('#choice input').focus(), location.hash = 'queries=join'`)
+	b.await(`document.querySelector('#choice input').value == 'join'`)
+	// ZB3
+	b.await(`/Most behind\s+–/i.test(document.querySelector('#sums .tiles').innerText)`)
 }
 
 func newRelay(t *testing.T) *web.Relay {

@@ -72,6 +72,7 @@ func New(status *apiv1.GetStatusResponse, record *apiv1.ListTrafficResponse) (*O
 	o := &Observed{Settings: coflow.DefaultSettings(), Span: time.Duration(record.Until - record.From), Took: map[string]time.Duration{}, Busy: map[string]time.Duration{}}
 	o.Settings.Slice = status.Settings.GetSlice()
 	o.Settings.Scale = status.Settings.GetScale()
+	o.Settings.ShareLag = status.Settings.GetShareLag().AsDuration()
 	b := builder{Observed: o, record: record, hosts: map[uint32]coflow.Host{}, tenants: map[uint32]int{}}
 	b.describeCluster(status)
 	b.describeRacks(status)
@@ -126,8 +127,21 @@ func (b *builder) describeCluster(status *apiv1.GetStatusResponse) {
 	byName := func(a, b *apiv1.Tenant) int { return cmp.Compare(a.Name, b.Name) }
 	for i, t := range slices.SortedFunc(slices.Values(status.Tenants), byName) {
 		b.tenants[t.Id] = i
-		w.Tenants = append(w.Tenants, workload.Tenant{Name: t.Name, Weight: t.Weight})
+		w.Tenants = append(w.Tenants, workload.Tenant{Name: t.Name, Weight: t.Weight, Bounds: coflow.Bounds{Min: b.partOfPort(t.Min), Cap: b.partOfPort(t.Cap)}})
 	}
+}
+
+// partOfPort gives a minimum or a cap as a workload has it.
+func (b *builder) partOfPort(p *apiv1.PortRate) coflow.PortRate {
+	const leastPart = 0.001
+	if p == nil {
+		return coflow.PortRate{}
+	}
+	part := p.Part + p.Mbps*b.Settings.Scale/float64(b.Workload.Link/coflow.Mbps)
+	if part < leastPart {
+		b.note("a minimum or a cap of %g Mbps is simulated as 0.1%% of a port", p.Mbps)
+	}
+	return coflow.PortRate{Part: min(max(part, leastPart), 1)}
 }
 
 // add appends a coflow to the workload, and reports whether it can be played. A coflow that began before the record is

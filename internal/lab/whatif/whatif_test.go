@@ -145,3 +145,18 @@ func TestALateReportOfABackloggedCoflowIsNoWave(t *testing.T) {
 		t.Errorf("a flow that had a backlog for all but 10ms opens after %v", got)
 	}
 }
+
+// ZO7. Alone, these 5 MB take 0.4 s.
+func TestThePredictionObeysACap(t *testing.T) {
+	for _, limit := range []*apiv1.PortRate{{Part: 0.1}, {Mbps: 10}} {
+		status, record := observe(&workload.Workload{
+			Hosts: 2, Link: 100 * coflow.Mbps, Tenants: []workload.Tenant{{Name: "etl", Weight: 1}},
+			Coflows: []workload.Coflow{{Flows: []workload.Flow{{Src: 0, Dst: 1, Bytes: 5 * coflow.MB}}}},
+		})
+		status.Tenants[0].Cap = limit
+		row := must(must(New(status, record)).Play(t.Context(), 1)).All
+		if row.Fair.Mean > 500 || row.Enforced.Mean < 3500 || row.Enforced.Mean > 4500 {
+			t.Errorf("under a cap of %v, it takes %v ms unaided and %v ms enforced", limit, row.Fair.Mean, row.Enforced.Mean)
+		}
+	}
+}

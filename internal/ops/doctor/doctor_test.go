@@ -21,6 +21,17 @@ func TestAFlowAboveCapacityFails(t *testing.T) {
 	}
 }
 
+// ZO15
+func TestAHostIsNotBlamedForACap(t *testing.T) {
+	for _, tenant := range []*apiv1.Tenant{{Cap: &apiv1.PortRate{Part: 0.4}}, {Cap: &apiv1.PortRate{Part: 0.9}, DepartmentCap: &apiv1.PortRate{Mbps: 400}}} {
+		for mbps, want := range map[float64]Verdict{200: Warning, 395: OK, 1060: Failed} {
+			if got := judgeRate(mbps, 1000, tenant); got.Verdict != want {
+				t.Errorf("at %g Mbps with %v: %+v, want %s", mbps, tenant, got, want)
+			}
+		}
+	}
+}
+
 func TestMixedVersionsFitOnALine(t *testing.T) {
 	e := examination{status: &apiv1.GetStatusResponse{Members: []*apiv1.Member{{Name: "c0", Version: "v2"}, {Name: "unreachable"}}}}
 	for range 2000 {

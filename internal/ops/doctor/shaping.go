@@ -58,17 +58,29 @@ func (e *examination) shaping(ctx context.Context) {
 		case err != nil:
 			e.addFinding(check, Failed, "the test transfer failed: %v", err)
 		default:
-			e.findings = append(e.findings, judgeRate(mbps, hosts[i].CapacityMbps))
+			e.findings = append(e.findings, judgeRate(mbps, hosts[i].CapacityMbps, e.status.Tenants...))
 		}
 	}
 }
 
-func judgeRate(mbps, capacity float64) Finding {
+// judgeRate expects no more of a flow than the caps of its tenant allow. A tenant's status lists only that tenant.
+func judgeRate(mbps, capacity float64, tenants ...*apiv1.Tenant) Finding {
 	f := Finding{"shaping", OK, fmt.Sprintf("a greedy flow got %.4g Mbps, %.0f%% of %v", mbps, 100*mbps/capacity, config.Mbps(capacity))}
+	allowed := capacity
+	for _, t := range tenants {
+		for _, limit := range []*apiv1.PortRate{t.Cap, t.DepartmentCap} {
+			if limit != nil {
+				allowed = min(allowed, limit.Mbps+limit.Part*capacity)
+			}
+		}
+	}
+	if allowed < capacity {
+		f.Detail += fmt.Sprintf(", under a cap of %v", config.Mbps(allowed))
+	}
 	if mbps > maxRatio*capacity {
 		f.Verdict = Failed
 		f.Detail = f.Detail + ": the limit is not enforced"
-	} else if mbps < saturatedRatio*capacity {
+	} else if mbps < saturatedRatio*allowed {
 		f.Verdict = Warning
 		f.Detail = f.Detail + ": it never met the limit, so the host is busy, short of CPU, or given more capacity than it can carry"
 	}

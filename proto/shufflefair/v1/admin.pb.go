@@ -413,12 +413,14 @@ type Tenant struct {
 	// Unset for none.
 	Min *PortRate `protobuf:"bytes,8,opt,name=min,proto3" json:"min,omitempty"`
 	Cap *PortRate `protobuf:"bytes,9,opt,name=cap,proto3" json:"cap,omitempty"`
-	// These three are of the last minute, as in TenantShare. Only the leader knows them.
+	// These three are of the last minute, as in TenantShare. Only the leader knows them. A department's include its teams'.
 	ReceivedBytes   float64 `protobuf:"fixed64,10,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	GuaranteedBytes float64 `protobuf:"fixed64,11,opt,name=guaranteed_bytes,json=guaranteedBytes,proto3" json:"guaranteed_bytes,omitempty"`
 	AtCapSeconds    float64 `protobuf:"fixed64,12,opt,name=at_cap_seconds,json=atCapSeconds,proto3" json:"at_cap_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A team is held to this too, together with its department's other teams.
+	DepartmentCap *PortRate `protobuf:"bytes,13,opt,name=department_cap,json=departmentCap,proto3" json:"department_cap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -533,6 +535,13 @@ func (x *Tenant) GetAtCapSeconds() float64 {
 		return x.AtCapSeconds
 	}
 	return 0
+}
+
+func (x *Tenant) GetDepartmentCap() *PortRate {
+	if x != nil {
+		return x.DepartmentCap
+	}
+	return nil
 }
 
 type Host struct {
@@ -3549,7 +3558,7 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x06Counts\x12\x16\n" +
 	"\x06queued\x18\x01 \x01(\rR\x06queued\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\rR\x06active\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xa1\x03\n" +
+	"\x05ended\x18\x03 \x01(\rR\x05ended\"\xe2\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3565,7 +3574,8 @@ const file_shufflefair_v1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\n" +
 	" \x01(\x01R\rreceivedBytes\x12)\n" +
 	"\x10guaranteed_bytes\x18\v \x01(\x01R\x0fguaranteedBytes\x12$\n" +
-	"\x0eat_cap_seconds\x18\f \x01(\x01R\fatCapSeconds\"\xed\x03\n" +
+	"\x0eat_cap_seconds\x18\f \x01(\x01R\fatCapSeconds\x12?\n" +
+	"\x0edepartment_cap\x18\r \x01(\v2\x18.shufflefair.v1.PortRateR\rdepartmentCap\"\xed\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3904,83 +3914,84 @@ var file_shufflefair_v1_admin_proto_depIdxs = []int32{
 	4,  // 7: shufflefair.v1.Tenant.coflows:type_name -> shufflefair.v1.Counts
 	2,  // 8: shufflefair.v1.Tenant.min:type_name -> shufflefair.v1.PortRate
 	2,  // 9: shufflefair.v1.Tenant.cap:type_name -> shufflefair.v1.PortRate
-	0,  // 10: shufflefair.v1.Rack.up:type_name -> shufflefair.v1.UplinkState
-	0,  // 11: shufflefair.v1.Rack.down:type_name -> shufflefair.v1.UplinkState
-	6,  // 12: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
-	9,  // 13: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
-	1,  // 14: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
-	3,  // 15: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
-	4,  // 16: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
-	5,  // 17: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
-	6,  // 18: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
-	14, // 19: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
-	52, // 20: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
-	7,  // 21: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
-	53, // 22: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
-	53, // 23: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
-	53, // 24: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
-	9,  // 25: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
-	1,  // 26: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
-	3,  // 27: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
-	1,  // 28: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
-	3,  // 29: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
-	2,  // 30: shufflefair.v1.PutTenantRequest.min:type_name -> shufflefair.v1.PortRate
-	2,  // 31: shufflefair.v1.PutTenantRequest.cap:type_name -> shufflefair.v1.PortRate
-	5,  // 32: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
-	28, // 33: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
-	53, // 34: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
-	35, // 35: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
-	34, // 36: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
-	34, // 37: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
-	34, // 38: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
-	6,  // 39: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
-	6,  // 40: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
-	7,  // 41: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
-	53, // 42: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
-	50, // 43: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
-	51, // 44: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
-	51, // 45: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
-	10, // 46: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
-	15, // 47: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
-	17, // 48: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
-	19, // 49: shufflefair.v1.AdminService.ApplyPolicy:input_type -> shufflefair.v1.ApplyPolicyRequest
-	21, // 50: shufflefair.v1.AdminService.ExportPolicy:input_type -> shufflefair.v1.ExportPolicyRequest
-	12, // 51: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
-	23, // 52: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
-	25, // 53: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
-	27, // 54: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
-	30, // 55: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
-	32, // 56: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
-	36, // 57: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
-	38, // 58: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
-	40, // 59: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
-	42, // 60: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
-	46, // 61: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
-	44, // 62: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
-	48, // 63: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
-	11, // 64: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
-	16, // 65: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
-	18, // 66: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
-	20, // 67: shufflefair.v1.AdminService.ApplyPolicy:output_type -> shufflefair.v1.ApplyPolicyResponse
-	22, // 68: shufflefair.v1.AdminService.ExportPolicy:output_type -> shufflefair.v1.ExportPolicyResponse
-	13, // 69: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
-	24, // 70: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
-	26, // 71: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
-	29, // 72: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
-	31, // 73: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
-	33, // 74: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
-	37, // 75: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
-	39, // 76: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
-	41, // 77: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
-	43, // 78: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
-	47, // 79: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
-	45, // 80: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
-	49, // 81: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
-	64, // [64:82] is the sub-list for method output_type
-	46, // [46:64] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	2,  // 10: shufflefair.v1.Tenant.department_cap:type_name -> shufflefair.v1.PortRate
+	0,  // 11: shufflefair.v1.Rack.up:type_name -> shufflefair.v1.UplinkState
+	0,  // 12: shufflefair.v1.Rack.down:type_name -> shufflefair.v1.UplinkState
+	6,  // 13: shufflefair.v1.HostList.hosts:type_name -> shufflefair.v1.Host
+	9,  // 14: shufflefair.v1.GetStatusResponse.members:type_name -> shufflefair.v1.Member
+	1,  // 15: shufflefair.v1.GetStatusResponse.settings:type_name -> shufflefair.v1.Settings
+	3,  // 16: shufflefair.v1.GetStatusResponse.limits:type_name -> shufflefair.v1.Limits
+	4,  // 17: shufflefair.v1.GetStatusResponse.coflows:type_name -> shufflefair.v1.Counts
+	5,  // 18: shufflefair.v1.GetStatusResponse.tenants:type_name -> shufflefair.v1.Tenant
+	6,  // 19: shufflefair.v1.GetStatusResponse.hosts:type_name -> shufflefair.v1.Host
+	14, // 20: shufflefair.v1.GetStatusResponse.effort:type_name -> shufflefair.v1.Effort
+	52, // 21: shufflefair.v1.GetStatusResponse.host_versions:type_name -> shufflefair.v1.GetStatusResponse.HostVersionsEntry
+	7,  // 22: shufflefair.v1.GetStatusResponse.racks:type_name -> shufflefair.v1.Rack
+	53, // 23: shufflefair.v1.Effort.report_gap:type_name -> google.protobuf.Duration
+	53, // 24: shufflefair.v1.Effort.planning:type_name -> google.protobuf.Duration
+	53, // 25: shufflefair.v1.Effort.applying:type_name -> google.protobuf.Duration
+	9,  // 26: shufflefair.v1.GetMemberResponse.member:type_name -> shufflefair.v1.Member
+	1,  // 27: shufflefair.v1.UpdateSettingsRequest.settings:type_name -> shufflefair.v1.Settings
+	3,  // 28: shufflefair.v1.UpdateSettingsRequest.limits:type_name -> shufflefair.v1.Limits
+	1,  // 29: shufflefair.v1.UpdateSettingsResponse.settings:type_name -> shufflefair.v1.Settings
+	3,  // 30: shufflefair.v1.UpdateSettingsResponse.limits:type_name -> shufflefair.v1.Limits
+	2,  // 31: shufflefair.v1.PutTenantRequest.min:type_name -> shufflefair.v1.PortRate
+	2,  // 32: shufflefair.v1.PutTenantRequest.cap:type_name -> shufflefair.v1.PortRate
+	5,  // 33: shufflefair.v1.PutTenantResponse.tenant:type_name -> shufflefair.v1.Tenant
+	28, // 34: shufflefair.v1.PutJobsRequest.jobs:type_name -> shufflefair.v1.JobRuns
+	53, // 35: shufflefair.v1.CreateTokenRequest.valid_for:type_name -> google.protobuf.Duration
+	35, // 36: shufflefair.v1.Issuer.rules:type_name -> shufflefair.v1.Rule
+	34, // 37: shufflefair.v1.PutIssuerRequest.issuer:type_name -> shufflefair.v1.Issuer
+	34, // 38: shufflefair.v1.PutIssuerResponse.issuer:type_name -> shufflefair.v1.Issuer
+	34, // 39: shufflefair.v1.ListIssuersResponse.issuers:type_name -> shufflefair.v1.Issuer
+	6,  // 40: shufflefair.v1.PutHostResponse.host:type_name -> shufflefair.v1.Host
+	6,  // 41: shufflefair.v1.PutHostResponse.more_hosts:type_name -> shufflefair.v1.Host
+	7,  // 42: shufflefair.v1.PutRackResponse.rack:type_name -> shufflefair.v1.Rack
+	53, // 43: shufflefair.v1.ListTrafficRequest.last:type_name -> google.protobuf.Duration
+	50, // 44: shufflefair.v1.ListTrafficResponse.coflows:type_name -> shufflefair.v1.ObservedCoflow
+	51, // 45: shufflefair.v1.ObservedCoflow.senders:type_name -> shufflefair.v1.ObservedPort
+	51, // 46: shufflefair.v1.ObservedCoflow.receivers:type_name -> shufflefair.v1.ObservedPort
+	10, // 47: shufflefair.v1.AdminService.GetStatus:input_type -> shufflefair.v1.GetStatusRequest
+	15, // 48: shufflefair.v1.AdminService.GetMember:input_type -> shufflefair.v1.GetMemberRequest
+	17, // 49: shufflefair.v1.AdminService.UpdateSettings:input_type -> shufflefair.v1.UpdateSettingsRequest
+	19, // 50: shufflefair.v1.AdminService.ApplyPolicy:input_type -> shufflefair.v1.ApplyPolicyRequest
+	21, // 51: shufflefair.v1.AdminService.ExportPolicy:input_type -> shufflefair.v1.ExportPolicyRequest
+	12, // 52: shufflefair.v1.AdminService.FinishUpgrade:input_type -> shufflefair.v1.FinishUpgradeRequest
+	23, // 53: shufflefair.v1.AdminService.PutTenant:input_type -> shufflefair.v1.PutTenantRequest
+	25, // 54: shufflefair.v1.AdminService.RemoveTenant:input_type -> shufflefair.v1.RemoveTenantRequest
+	27, // 55: shufflefair.v1.AdminService.PutJobs:input_type -> shufflefair.v1.PutJobsRequest
+	30, // 56: shufflefair.v1.AdminService.CreateToken:input_type -> shufflefair.v1.CreateTokenRequest
+	32, // 57: shufflefair.v1.AdminService.RevokeToken:input_type -> shufflefair.v1.RevokeTokenRequest
+	36, // 58: shufflefair.v1.AdminService.PutIssuer:input_type -> shufflefair.v1.PutIssuerRequest
+	38, // 59: shufflefair.v1.AdminService.RemoveIssuer:input_type -> shufflefair.v1.RemoveIssuerRequest
+	40, // 60: shufflefair.v1.AdminService.ListIssuers:input_type -> shufflefair.v1.ListIssuersRequest
+	42, // 61: shufflefair.v1.AdminService.PutHost:input_type -> shufflefair.v1.PutHostRequest
+	46, // 62: shufflefair.v1.AdminService.RemoveHost:input_type -> shufflefair.v1.RemoveHostRequest
+	44, // 63: shufflefair.v1.AdminService.PutRack:input_type -> shufflefair.v1.PutRackRequest
+	48, // 64: shufflefair.v1.AdminService.ListTraffic:input_type -> shufflefair.v1.ListTrafficRequest
+	11, // 65: shufflefair.v1.AdminService.GetStatus:output_type -> shufflefair.v1.GetStatusResponse
+	16, // 66: shufflefair.v1.AdminService.GetMember:output_type -> shufflefair.v1.GetMemberResponse
+	18, // 67: shufflefair.v1.AdminService.UpdateSettings:output_type -> shufflefair.v1.UpdateSettingsResponse
+	20, // 68: shufflefair.v1.AdminService.ApplyPolicy:output_type -> shufflefair.v1.ApplyPolicyResponse
+	22, // 69: shufflefair.v1.AdminService.ExportPolicy:output_type -> shufflefair.v1.ExportPolicyResponse
+	13, // 70: shufflefair.v1.AdminService.FinishUpgrade:output_type -> shufflefair.v1.FinishUpgradeResponse
+	24, // 71: shufflefair.v1.AdminService.PutTenant:output_type -> shufflefair.v1.PutTenantResponse
+	26, // 72: shufflefair.v1.AdminService.RemoveTenant:output_type -> shufflefair.v1.RemoveTenantResponse
+	29, // 73: shufflefair.v1.AdminService.PutJobs:output_type -> shufflefair.v1.PutJobsResponse
+	31, // 74: shufflefair.v1.AdminService.CreateToken:output_type -> shufflefair.v1.CreateTokenResponse
+	33, // 75: shufflefair.v1.AdminService.RevokeToken:output_type -> shufflefair.v1.RevokeTokenResponse
+	37, // 76: shufflefair.v1.AdminService.PutIssuer:output_type -> shufflefair.v1.PutIssuerResponse
+	39, // 77: shufflefair.v1.AdminService.RemoveIssuer:output_type -> shufflefair.v1.RemoveIssuerResponse
+	41, // 78: shufflefair.v1.AdminService.ListIssuers:output_type -> shufflefair.v1.ListIssuersResponse
+	43, // 79: shufflefair.v1.AdminService.PutHost:output_type -> shufflefair.v1.PutHostResponse
+	47, // 80: shufflefair.v1.AdminService.RemoveHost:output_type -> shufflefair.v1.RemoveHostResponse
+	45, // 81: shufflefair.v1.AdminService.PutRack:output_type -> shufflefair.v1.PutRackResponse
+	49, // 82: shufflefair.v1.AdminService.ListTraffic:output_type -> shufflefair.v1.ListTrafficResponse
+	65, // [65:83] is the sub-list for method output_type
+	47, // [47:65] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_shufflefair_v1_admin_proto_init() }

@@ -18,7 +18,8 @@ export const filterOf = address => ({
 
 const atLeast = (isBound, text) => (isBound ? '≥ ' : '') + text;
 const waited = s => atLeast(s.timesAreLowerBound, duration(s.waitedSeconds));
-const behind = ({ ahead: [first] = [], waitedSeconds }) => first ? `${first.tenant ?? 'others'} ${Math.round(100 * first.seconds / waitedSeconds)}%` : '–';
+// A tenant that was ahead for under a tenth of a wait is not its cause. The verdicts draw the same line.
+const behind = ({ ahead: [first] = [], waitedSeconds }) => first?.seconds >= waitedSeconds / 10 ? `${first.tenant ?? 'others'} ${Math.round(100 * first.seconds / waitedSeconds)}%` : '–';
 
 // All bars of a table have one scale.
 function groupTable(heads, groups, title) {
@@ -51,8 +52,10 @@ export function drawWaits({ tenants = [], queries = [], mayLack = '' }) {
 }
 
 export function drawQueries([{ total, verdict, findings = [], tenants = [], queries = [], coflows = [], mayLack }, { records = [], next }], address) {
-  for (const field of filters.elements) {
-    if (field !== document.activeElement) field.value = address.get(field.name) ?? '';
+  for (const field of filters.elements) { // A redraw spares what is being typed, unless the address has changed that field.
+    const value = address.get(field.name) ?? '';
+    if (field !== document.activeElement || value !== field.dataset.drawn) field.value = value;
+    field.dataset.drawn = value;
   }
   const wide = (title, ...content) => html('section', { class: 'card whole' }, html('h2', {}, title), content);
   const scroll = content => html('div', { class: 'scroll' }, content);
