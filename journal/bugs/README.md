@@ -304,6 +304,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [YR4, ZK15: External connections' first windows passed the cap](in-place/first-windows-passed-the-cap.md)
 - 2027-01-10 [ZK4, ZR6: A cancel reset released connections](in-place/a-cancel-reset-released-connections.md)
 - 2027-01-10 [ZK5: A connection that was accepted late escaped for good](in-place/a-late-accept-escaped-for-good.md)
+- 2027-01-10 [ZK7: Closed connections filled the kernel's table](in-place/closed-connections-filled-the-table.md)
 - 2027-01-10 [ZK2: Closed connections filled a tenant's limit](in-place/closed-connections-filled-the-limit.md)
 
 ## Clients and commands

@@ -177,6 +177,9 @@ func (s *Service) interceptLate(m clamp.Miss) {
 			m.Cause = obstructed.cause
 		}
 	}
+	if errors.Is(m.Cause, clamp.NoSlot) { // Nothing can count its bytes.
+		s.locked.Core().Book().NoteLoss()
+	}
 	s.countEscape(m.Tuple, m.Cause)
 }
 

@@ -8,7 +8,9 @@ import (
 
 	"github.com/cilium/ebpf"
 
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
+	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
@@ -22,6 +24,34 @@ func (b *testbed) fillTable(host int) {
 	for number := range slots.MaxEntries() {
 		b.check(slots.Put(number, slot))
 	}
+}
+
+// ZK7. A table that kept each of them would be full after 32,768, and later connections would run free and unbilled.
+func TestClosedConnectionsFillNoTableWhileTheirAgentIsDown(t *testing.T) {
+	testenv.Long(t)
+	const rounds, each, size = 10, 30, 100
+	b := newTestbed(t, intercepting(2))
+	restart := b.inject(fault.KillAgent, 0)
+	time.Sleep(200 * time.Millisecond) // Its heartbeat runs out.
+	for range rounds {
+		for i := range each {
+			p := []func(from, to int) pair{b.connect, b.connectAsStranger}[i%2](0, 1)
+			b.exchange(p, coflow.Bytes(size*(1+i%2)))
+			p.close()
+		}
+		time.Sleep(20 * time.Millisecond) // A slot rests before it is used again.
+	}
+	numbers := must(ebpf.LoadPinnedMap(filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(0)), "slot_numbers"), nil))
+	defer numbers.Close()
+	taken := 0
+	for key := must(numbers.NextKeyBytes(nil)); key != nil; key = must(numbers.NextKeyBytes(key)) {
+		taken++
+	}
+	if taken > rounds*each/2 {
+		t.Errorf("%d connections, one at a time, have left %d slots taken", rounds*each, taken)
+	}
+	restart()
+	b.expectBills(map[string]coflow.Bytes{evader: rounds * each * size, cluster.DefaultTenant: rounds * each * 2 * size})
 }
 
 func TestAFullTableIsLoggedAndCounted(t *testing.T) {
@@ -40,4 +70,5 @@ func TestAFullTableIsLoggedAndCounted(t *testing.T) {
 	if !strings.Contains(b.log(0), "table of connections is full") {
 		t.Errorf("the log does not say why:\n%s", b.log(0))
 	}
+	b.eventually("usage says that it lacks their bytes", func() bool { return strings.Contains(b.whyLowerBound(), "lost") })
 }

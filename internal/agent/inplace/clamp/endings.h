@@ -91,6 +91,7 @@ SEC("tp_btf/tcp_destroy_sock") int on_destroy(__u64 *arguments)
 	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
 	if (tp && !(slot->events & (GONE | WRITES_SHUT | FIN_SENT))) // on_state was skipped, and no packet may have shown the last write.
 		advance(&slot->written, tp->write_seq - (sk->__sk_common.skc_dport ? 0 : tp->max_window + 2)); // A disconnect adds that.
+	*destroyed_at(slot) = bpf_ktime_get_ns();
 	wake_agent(number, GONE | ABANDONED);
 	return 0;
 }

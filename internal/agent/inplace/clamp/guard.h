@@ -156,13 +156,9 @@ __noinline int follow_guard(struct __sk_buff *skb, struct segment *s, __u32 numb
 static __always_inline bool free_unseen(struct slot *slot, __u32 number)
 {
 	struct agent *agent = find_agent();
-	if (!agent || !__sync_bool_compare_and_swap(&slot->taken, UNSEEN_SLOT, CHANGING_SLOT))
+	if (!agent || !(slot->events & GUARDED) || !__sync_bool_compare_and_swap(&slot->taken, UNSEEN_SLOT, CHANGING_SLOT))
 		return false;
-	__u32 *listed = bpf_map_lookup_elem(&slot_numbers, &slot->tuple), connections = FRESH(agent->connections);
-	if (listed && *listed == number)
-		bpf_map_delete_elem(&slot_numbers, &slot->tuple);
-	if (connections)
-		__sync_fetch_and_add(&agent->connections, -1);
+	unlist_slot(agent, slot, number);
 	slot->generation++;
 	slot->tuple = (struct tuple){};
 	__sync_lock_test_and_set(&slot->taken, FREE_SLOT);

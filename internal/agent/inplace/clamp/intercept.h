@@ -4,11 +4,11 @@
 
 #pragma once
 
+#include "heirs.h"
 #include "lane.h"
 #include "path.h"
 #include "window.h"
 
-#define STRIDE 12289 // It is odd, and scatters the slots that are taken one after another.
 // With no agent, TCP is shown so much room at first. That grants nothing, but has TCP try its request at once, and the floor then pays.
 #define FIRST_REQUEST 4096
 #define TWINS_WITHIN (100 * MILLISECOND)
@@ -98,7 +98,10 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	}
 	if (former) // TCP did not take the SYN-ACK before this one.
 		wake_agent(number, GONE | ABANDONED);
-	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
+	number = answers && room ? inherit_slot(agent->next_slot, namespace, cgroup, user, s->tuple.peer_port) : NO_LANE;
+	struct slot *slot = slot_at(number);
+	if (answers && !slot)
+		slot = take_slot(agent, &number);
 	bool tagged = slot && tag_socket(sk, slot, number);
 	if (answers && !tagged)
 		report_early(agent, sk, &s->tuple, NO_SLOT);
@@ -106,11 +109,16 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	if (!slot)
 		return;
 	if (!tagged) {
-		slot->taken = 0;
+		slot->taken = slot->taken == CHANGING_SLOT ? UNSEEN_SLOT : FREE_SLOT;
 		return;
 	}
 
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
+	bool inherits = slot->taken == CHANGING_SLOT;
+	slot->first[EGRESS] = first_sent - (inherits ? estate(slot, EGRESS) : 0);
+	slot->first[INGRESS] = peer_seq - (inherits ? estate(slot, INGRESS) : 0);
+	if (inherits)
+		unlist_slot(agent, slot, number);
 	begin_lanes(slot, ack, peer_seq);
 	slot->lanes.tenant = tenant_of(namespace, s->tuple.local, cgroup, user);
 	slot->trickled_until = now + SECOND + FLOOR_DEPTH;
@@ -124,14 +132,14 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	slot->namespace = namespace;
 	slot->interface = interface;
 	slot->acked_total = slot->received_total = 0;
-	slot->first[EGRESS] = first_sent;
-	slot->first[INGRESS] = peer_seq;
 	slot->mode = BOTH_WAYS;
 	slot->user = user;
 	slot->cgroup = cgroup;
 	slot->tuple = s->tuple;
 	__sync_fetch_and_add(&agent->connections, 1);
 	bpf_map_update_elem(&slot_numbers, &s->tuple, &number, BPF_ANY);
+	if (room)
+		__sync_lock_test_and_set(&slot->taken, UNSEEN_SLOT);
 	if (is_limited(slot))
 		lower_window(skb, s, room);
 }
