@@ -55,7 +55,8 @@ It cannot do that for a download, which a release may have ended unheard. That i
 - The core passes a million seeded stories, with kills between any two writes, lying servers and writes of up to 9 GB. CI tells 20,000.
 - The stories on real processes now have three tenants, releases, cancels of coflows that hold a connection, and hosts that differ in their listed ports. They check each coflow's count and each tenant's bill against what the programs saw, and accept no reset without a cancel.
   They accept a shortfall only if it is flagged, and the client's host has lost its kernel, or its disk as well as a leader. CI tells six.
-- We upgraded two agents from 0.4.0's own binary, in both orders, by stops and by kills, with bytes moving at each stage. Unclaimed, claimed, released and standing connections on both kinds of port were exact.
+- We told 160 of those, and two failed. In both, an agent that had yet to hear of the tenants billed unclaimed bytes to no tenant, and the sum was right. Both pass now that no guess at an owner is billed.
+- We upgraded two agents from 0.4.0's own binary, in both orders, by stops and by kills, with bytes moving at each stage. Unclaimed, claimed, released and standing connections on both kinds of port were exact. `TestAnAgentGoesOnFromTheCountsOfProtocol14` keeps one such case.
 
 ## Costs
 
@@ -63,4 +64,4 @@ It cannot do that for a download, which a release may have ended unheard. That i
 - A crash of the client's host loses what it had yet to save or report of a download. The count says that it is a lower bound, but an audit that meets this before a failover reports `service_rollback`.
 - An upload is billed as it is sent, and no longer as it is acknowledged. So a connection that breaks can be billed for a window that never arrived.
 - A claim that another follows at once is confirmed only with the next one's proposal, up to 20 ms later.
-- A header has 21 bytes more. A server's host no longer saves or reports watermarks, nor keeps a note of each ended claim.
+- A header has 17 bytes more. A server's host no longer saves or reports watermarks, nor keeps a note of each ended claim.
