@@ -134,6 +134,7 @@ func TestEnforcingAgainTakesBackADeadAgentsGrants(t *testing.T) {
 	b.transfer(idle.server, idle.client, 1)
 	b.transfer(witness.server, witness.client, 1)
 	b.inject(fault.KillAgent, 1)
+	b.transfer(idle.server, idle.client, coflow.MB) // Its floor begins before the switch.
 	b.setMode(coflow.Observe)
 	s := flood(witness.server, witness.client)
 	b.awaitRate(2*floorOfFlow, 1e6, s)
