@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
@@ -33,11 +34,15 @@ func (f *flow) resumes() bool { return f.Key.Flow < coflow.FirstTunnelFlow && f.
 
 // resumeBill follows the coming of a stream's reader, which may have had an earlier agent.
 func (cs *Coflows) resumeBill(now coflow.Time, in *Inbound) {
-	saved, isLatest := cs.usage.Offset(in.Key)
+	saved, known := cs.usage.Offset(in.Key)
+	isLatest := cs.usage.IsLatest()
 	in.billedUpTo = max(saved, in.held)
+	if !known && !isLatest && in.held > 0 { // The lost book may have billed all that the reader had room for.
+		in.billedUpTo = max(in.limit, in.held)
+	}
 	switch {
 	case !in.coflow.id.Standing() || !in.resumes():
-	case isLatest && saved < in.held:
+	case known && isLatest && saved < in.held:
 		in.coflow.late.receive(now, in.held-saved)
 	default:
 		cs.usage.NoteOffset(in.Key, in.billedUpTo)
@@ -53,12 +58,16 @@ func (c *hostCoflow) streams(yield func(*Inbound) bool) {
 	}
 }
 
+// unheldPatience is several times what an offset takes to reach the disk.
+const unheldPatience = time.Second
+
 // takeHeld takes those of a coflow's unbilled bytes that its readers hold. The others may come again if the agent is killed,
-// and the log must not have them if the next agent's disk does not.
-func (cs *Coflows) takeHeld(c *hostCoflow) coflow.Bytes {
+// and the log must not have them before the disk has their offsets. A reader need not say that it holds a stream's last bytes,
+// so those are taken once the stream rests.
+func (cs *Coflows) takeHeld(now coflow.Time, c *hostCoflow) coflow.Bytes {
 	n := c.late.unbilled
 	for in := range c.streams {
-		if cs.stopping {
+		if cs.stopping || now-in.movedAt >= unheldPatience {
 			in.billedUpTo = max(in.billedUpTo, in.offset)
 		}
 		held := max(in.held, in.billedUpTo)
@@ -111,7 +120,7 @@ func (cs *Coflows) Stop() {
 }
 
 // noteUsage bills what a coflow has received since the last review, unless a leader counts that, or may.
-func (cs *Coflows) noteUsage(c *hostCoflow) {
+func (cs *Coflows) noteUsage(now coflow.Time, c *hostCoflow) {
 	l := &c.late
 	if l.unnamed && l.uncounted {
 		cs.usage.NoteLoss()
@@ -120,9 +129,9 @@ func (cs *Coflows) noteUsage(c *hostCoflow) {
 	switch {
 	case l.unbilled == 0:
 	case c.id.Standing():
-		cs.bill(c, usage.StandingApplication)
+		cs.bill(now, c, usage.StandingApplication)
 	case l.uncounted:
-		l.billed = cs.bill(c, usage.LateApplication) || l.billed
+		l.billed = cs.bill(now, c, usage.LateApplication) || l.billed
 		cs.keep(c)
 		if l.toldLack && l.final == nil {
 			cs.usage.ForgetBilled(c.id)
@@ -133,8 +142,8 @@ func (cs *Coflows) noteUsage(c *hostCoflow) {
 }
 
 // bill reports whether there was anything to bill.
-func (cs *Coflows) bill(c *hostCoflow, application string) bool {
-	n := cs.takeHeld(c)
+func (cs *Coflows) bill(now coflow.Time, c *hostCoflow, application string) bool {
+	n := cs.takeHeld(now, c)
 	if n > 0 {
 		cs.usage.AddUsed(c.ticket.Tenant, application, n)
 	}

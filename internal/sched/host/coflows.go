@@ -190,7 +190,7 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 		if c.burst != nil {
 			cs.reviewInferred(now, c)
 		}
-		cs.noteUsage(c)
+		cs.noteUsage(now, c)
 		if c.id.Standing() {
 			return cs.forgetStanding(now, c)
 		}

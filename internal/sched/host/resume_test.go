@@ -38,9 +38,11 @@ func TestAStreamThatResumesIsBilledOnce(t *testing.T) {
 				}
 				b.restart(receiver, saved)
 				receiver.clogged = false
-				if _, err := receiver.Receiver.Attach(b.now, ticket, w.in.Key, w.in.held, coflow.GB); err != nil {
+				in, err := receiver.Receiver.Attach(b.now, ticket, w.in.Key, w.in.held, w.in.offset)
+				if err != nil {
 					t.Fatal(err)
 				}
+				receiver.Receiver.Taken(b.now, in, in.held, coflow.GB)
 				b.pass(100 * ms)
 				b.hosts[0].Sender.Supply(b.now, w.out, 3500, true)
 				b.pass(4 * time.Second)
@@ -49,5 +51,19 @@ func TestAStreamThatResumesIsBilledOnce(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnOpenStreamIsBilledThoughItsReaderDoesNotSayWhatItHolds(t *testing.T) {
+	b := newBilling(t, 2, time.Hour)
+	ticket := b.register()
+	b.complete(ticket.Coflow)
+	b.pass(3 * time.Second)
+	b.hosts[1].clogged = true
+	b.write(b.open(ticket, 1, 0, 1), 1000, false)
+	b.write(b.open(coflow.StandingTicket(ticket.Tenant, 1), 0, 0, 1), 200, false)
+	b.pass(3 * time.Second)
+	if got := b.usage(); got != 1200 {
+		t.Errorf("the ledger has %d of 1200 bytes", got)
 	}
 }

@@ -107,7 +107,7 @@ func (h *Host) Book() *usage.Book { return &h.usage }
 func (h *Host) Usage() *usage.Book {
 	for _, c := range h.Coflows.all {
 		if c.id.Standing() {
-			h.Coflows.noteUsage(c)
+			h.Coflows.noteUsage(0, c) // Only a review finds that a stream rests.
 		}
 	}
 	return &h.usage

@@ -11,10 +11,13 @@
 **Fix.** Two rules are needed, and neither does alone.
 
 - The book says up to which offset it has each open stream's bytes, in the same save as the bytes. The next agent adds only what lies beyond both that and what the reader holds.
-- Only bytes that the reader holds are told to the log. A report can leave before the disk has its offsets, and a disk can be old.
+- Bytes are told to the log only once the reader holds them, or the stream has rested for a second. A report could otherwise leave before the disk has its offsets.
+
+The second rule first had no second of rest. `TestARetryAfterTheCompletionIsCounted` then failed: a reader need not say that it holds the last bytes of an open stream, so those were never billed.
+With the rest, an agent that has lost its book gives up one window of each resumed stream, on a day that is a gap anyway. A disk that goes back by over a second, to an earlier offset of a stream whose reader is stalled and outlives that, can still have one window billed twice.
 
 Billing only what is held, with no offsets, was the first idea. It never doubles, but loses what is in the reader's socket at every restart, even a graceful one.
 
-**Test.** `TestAStreamThatResumesIsBilledOnce` in `sched/host`: late and standing streams, with a stop, a kill and an old disk.
+**Test.** `TestAStreamThatResumesIsBilledOnce` in `sched/host`: late and standing streams, with a stop, a kill and an old disk. `TestAnOpenStreamIsBilledThoughItsReaderDoesNotSayWhatItHolds`.
 
-**Cost.** A save has about 25 more bytes for each open stream that is billed so. A stream's bytes enter `usage` when they are read, and not when they reach the agent.
+**Cost.** A save has about 25 more bytes for each open stream that is billed so. A stream's last bytes may enter `usage` a second later.

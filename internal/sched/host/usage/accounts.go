@@ -34,6 +34,7 @@ type accounts struct {
 	balance wire.Balance // by the last lease
 	version uint64       // See Saved.
 
+	isLatest   bool // See IsLatest.
 	isOutdated bool // Another agent has run since the one that left what was last offered to Restore.
 
 	awaited   uint64       // the number of an account that a count waits for; see unanswered.go
@@ -115,7 +116,7 @@ func (b *Book) Hear(logged wire.Balance) {
 		b.earlier = nil
 	case logged.Agent != b.after: // The log has gone on without this book, and may have had any account that has been told.
 		b.LoseLease()
-		b.earlier, b.open.Follows = nil, false
+		b.earlier, b.open.Follows, b.isLatest = nil, false, false
 	}
 	b.balance, b.after = logged, logged.Agent
 	b.version++

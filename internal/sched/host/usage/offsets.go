@@ -31,11 +31,14 @@ func (b *Book) NoteOffset(key coflow.FlowKey, offset coflow.Bytes) {
 // HasTooManyOffsets reports whether the book may lack some.
 func (b *Book) HasTooManyOffsets() bool { return len(b.offsets) >= maxOffsets }
 
-// Offset returns a stream's, if the book has one. If isLatest is false, the log may have further bytes that its reader holds.
-func (b *Book) Offset(key coflow.FlowKey) (offset coflow.Bytes, isLatest bool) {
-	offset, known := b.offsets[key]
-	return offset, known && b.open.Follows
+// Offset returns a stream's, if the book has one.
+func (b *Book) Offset(key coflow.FlowKey) (offset coflow.Bytes, known bool) {
+	offset, known = b.offsets[key]
+	return offset, known
 }
+
+// IsLatest reports whether the book is known to have all that earlier agents have told the log.
+func (b *Book) IsLatest() bool { return b.isLatest }
 
 // ForgetOffset follows a stream's end.
 func (b *Book) ForgetOffset(key coflow.FlowKey) {

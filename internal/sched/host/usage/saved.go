@@ -66,4 +66,7 @@ func (b *Book) Restore(kept Kept) {
 
 // DoubtEarlierAgent says whether the host's last agent may have taken bytes with it that are not in what was last restored.
 // That is presumed until it is denied.
-func (b *Book) DoubtEarlierAgent(doubts bool) { b.open.Follows = !doubts && !b.isOutdated }
+func (b *Book) DoubtEarlierAgent(doubts bool) {
+	b.isLatest = !doubts && !b.isOutdated
+	b.open.Follows = b.isLatest
+}
