@@ -37,7 +37,7 @@ None of the losers was built.
 ## Wrong guesses
 
 **"A server counts nothing" broke `service_rollback`.** `TestTheCountOfAConnectionInPlaceThatBreaksWhileItsReceiverIsPaused` reboots the client's host, and the count then had 600,000 of 612,500 bytes.
-So the server's host still tells one watermark in one case: that of an upload, once the judge says that it has forgotten the claim. It goes by the judge's own signals, and no cursor is left to disagree with it.
+We first had the server's host tell an upload's watermark only once the judge had forgotten the claim. Seed 3320114 of `torture` in place then still broke the promise, by up to 100 KB for a coflow. So that host repeats every upload's watermark. It goes by the judge's own signals, and so decides nothing.
 It cannot do that for a download, which a release may have ended unheard. That is the price below.
 
 **The cursor cannot follow the packets' sequence numbers.** The programs note a FIN's number before they note that it is a FIN, and a cursor cannot take that byte back. It follows what TCP has acknowledged or the program has read. We found this by reading.
@@ -60,8 +60,8 @@ It cannot do that for a download, which a release may have ended unheard. That i
 
 ## Costs
 
-- A count stands still while the client's agent is down, and catches up when it is back.
+- A download's count stands still while the client's agent is down, and catches up when it is back.
 - A crash of the client's host loses what it had yet to save or report of a download. The count says that it is a lower bound, but an audit that meets this before a failover reports `service_rollback`.
 - An upload is billed as it is sent, and no longer as it is acknowledged. So a connection that breaks can be billed for a window that never arrived.
 - A claim that another follows at once is confirmed only with the next one's proposal, up to 20 ms later.
-- A header has 17 bytes more. A server's host no longer saves or reports watermarks, nor keeps a note of each ended claim.
+- A header has 17 bytes more. A server's host no longer saves or reports a download's watermark, nor keeps a note of each ended claim.

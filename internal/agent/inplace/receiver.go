@@ -112,6 +112,7 @@ func (r *receiver) Announced() {
 	if n := r.in.Announced() - r.announced; n > 0 {
 		r.announced += n
 		r.claim.conn.service.locked.Core().Counts.AddReceived(r.in, n)
+		r.claim.standIn(false)
 	}
 	if cl := r.claim; r.in.Released() && !r.released && !r.finished && !cl.Ours {
 		r.released = true
@@ -160,6 +161,7 @@ func (r *receiver) Finished() {
 // confirm ends the flow once the program has read its last byte, and loses the claim once it never can.
 func (r *receiver) confirm(st clamp.State) {
 	cl := r.claim
+	cl.standIn(false)
 	locked := cl.conn.service.locked
 	unread := r.end() - r.ruler.offset(st.Read, st.ReceivedTotal)
 	if !r.finished {

@@ -277,6 +277,15 @@ func (m *machine) count(s *socket, final bool) {
 	s.marked, s.countsAgain = s.moved, false
 }
 
+// standIn repeats the sender's count of a socket that receives.
+func (m *machine) standIn(s *socket, isLast bool) {
+	if arrived := min(s.moved, s.ready); arrived > s.marked || isLast {
+		s.marked = arrived
+		mark := host.InPlaceMark{Number: s.mark, Peer: s.peer, Bytes: arrived, Final: isLast, StandsIn: true}
+		m.core.Counts.MovedInPlace(m.local, m.ticketOf(s), mark, 0)
+	}
+}
+
 // endClaim follows the end of a socket.
 func (m *machine) endClaim(s *socket) {
 	if s.ended {
@@ -292,9 +301,8 @@ func (m *machine) endClaim(s *socket) {
 	m.dropFlow(s)
 	if s.side == coflow.Egress {
 		m.count(s, true)
-	} else if s.isPeerLost {
-		mark := host.InPlaceMark{Number: s.mark, Peer: s.peer, Bytes: min(s.moved, s.ready), StandsIn: true}
-		m.core.Counts.MovedInPlace(m.local, m.ticketOf(s), mark, 0)
+	} else {
+		m.standIn(s, true)
 	}
 	switch {
 	case !s.counted.AtStake() || s.confirmed:

@@ -47,7 +47,6 @@ type socket struct {
 	sentAt, probedAt     coflow.Time  // when it last sent bytes, and probed a window that its own kernel had shut
 	persistAt            coflow.Time  // when a sender's persist timer runs out, or 0
 	gone                 bool
-	isPeerLost           bool // The other host has lost its kernel. Its next agent would say so.
 
 	writer  *source
 	resting bool // its reader
@@ -349,9 +348,6 @@ func (m *machine) loseSocket(s *socket) {
 func (m *machine) bootKernel() {
 	for _, s := range m.kernel.sockets {
 		m.loseSocket(s)
-		if s.other != nil {
-			s.other.isPeerLost = true
-		}
 	}
 	m.kernel = kernel{accepted: map[coflow.FlowKey]*socket{}}
 }

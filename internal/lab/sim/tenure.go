@@ -113,6 +113,7 @@ func (t *tenure) follow() {
 		}
 		return
 	}
+	m.standIn(s, false)
 	if t.asked && s.taken == s.moved {
 		t.asked = false
 		m.core.Receiver.Answered(m.local, t.in, t.askedAbout)
@@ -128,6 +129,7 @@ func (t *tenure) countAnnounced() {
 	if n := t.in.Announced() - t.announced; n > 0 {
 		t.announced += n
 		t.machine.core.Counts.AddReceived(t.in, n)
+		t.machine.standIn(t.socket, false)
 	}
 }
 

@@ -6,7 +6,7 @@
 //
 //   - An attempt at a stream has the watermark of its flow and attempt. Its acknowledgement, which has its size, takes over.
 //   - Tunnels die with either agent, so all that go from one agent to another share a watermark, which is their sum.
-//   - One direction of a connection in place outlives its flows. Only the host that has opened it keeps this kind.
+//   - One direction of a connection in place outlives its flows. The host that has opened it sets this kind, and the other repeats that of an upload.
 //
 // The shell saves a watermark before a reader gets the bytes, so that even the death of all who have seen them loses nothing.
 // A host with many flows reports sums in place of most watermarks: see sums.go.

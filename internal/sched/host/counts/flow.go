@@ -120,14 +120,14 @@ func (k *Keeper) NewNumber(c *Coflow) coflow.FlowID {
 	return markNumber(agentID(k.host, k.incarnation), 0) + c.issued
 }
 
-// An InPlaceMark is the watermark of one direction of a claim. Only the host that has opened the connection keeps it.
+// An InPlaceMark is the watermark of one direction of a claim. The host that has opened the connection sets it.
 type InPlaceMark struct {
 	Number coflow.FlowID
 	Side   coflow.Side
 	Peer   coflow.Host
 	Bytes  coflow.Bytes
 	Final  bool
-	// StandsIn says that the Peer has sent the bytes, and has lost its record of them.
+	// StandsIn says that the Peer has sent the bytes, and may lose its record of them. Final then only has the watermark told.
 	StandsIn bool
 }
 
@@ -143,7 +143,7 @@ func (k *Keeper) MovedInPlace(c *Coflow, news InPlaceMark, n coflow.Bytes) {
 	}
 	sum.bytes += n
 	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: news.Number})
-	m.pressing = m.pressing || news.StandsIn
+	m.pressing = m.pressing || news.StandsIn && news.Final
 	k.mayWait(m, news.Peer, news.Side)
-	k.mergeMark(m, wire.Watermark{Bytes: news.Bytes, Sink: sink, Final: news.Final})
+	k.mergeMark(m, wire.Watermark{Bytes: news.Bytes, Sink: sink, Final: news.Final && !news.StandsIn})
 }
