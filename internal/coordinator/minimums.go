@@ -15,8 +15,9 @@ import (
 // assumedCapacity stands for the ports of a cluster that knows of none yet.
 const assumedCapacity = 1e7 * coflow.Mbps
 
-// fitOf returns a check of a setup's next settings and tenants, against the slowest port and the fastest.
-func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.TenantEntry) error {
+// fitOf returns a check of a setup's next settings and tenants, against the slowest port and the fastest. A whole policy may be
+// older than the slowest host, and so need fit only the fastest.
+func (c *Coordinator) fitOf(s *registry.Setup, isWholePolicy bool) func(coflow.Settings, []coflow.TenantEntry) error {
 	var capacities []coflow.Rate
 	views := c.hostViews()
 	for _, h := range s.Hosts {
@@ -28,6 +29,9 @@ func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.Te
 		capacities = append(capacities, assumedCapacity)
 	}
 	slowest, fastest, old := slices.Min(capacities), slices.Max(capacities), s.TenantEntries()
+	if isWholePolicy {
+		slowest = fastest
+	}
 	return func(settings coflow.Settings, tenants []coflow.TenantEntry) error {
 		return cmp.Or(settings.CheckNewBounds(tenants, s.Settings, old, slowest), settings.CheckNewBounds(tenants, s.Settings, old, fastest))
 	}
@@ -35,7 +39,7 @@ func (c *Coordinator) fitOf(s *registry.Setup) func(coflow.Settings, []coflow.Te
 
 // checkBounds refuses a change after which the minimums would fit less.
 func (c *Coordinator) checkBounds(old *registry.Setup, change *registry.Configure) error {
-	if err := c.fitOf(old)(*cmp.Or(change.Settings, &old.Settings), old.TenantsAfter(*change)); err != nil {
+	if err := c.fitOf(old, false)(*cmp.Or(change.Settings, &old.Settings), old.TenantsAfter(*change)); err != nil {
 		return invalid("minimum: %v", err)
 	}
 	return nil

@@ -16,7 +16,7 @@ var errNothingToCommit = errors.New("nothing to commit")
 func (s adminService) ApplyPolicy(ctx context.Context, request *apiv1.ApplyPolicyRequest) (*apiv1.ApplyPolicyResponse, error) {
 	answer := new(apiv1.ApplyPolicyResponse)
 	_, err := s.applyChange(ctx, "applied a policy", func(old *registry.Setup, change *registry.Configure) error {
-		file := declared.Request{Text: []byte(request.Toml), Prune: request.Prune, Fit: s.fitOf(old), Unfinished: s.unfinishedOf}
+		file := declared.Request{Text: []byte(request.Toml), Prune: request.Prune, Fit: s.fitOf(old, request.Prune), Unfinished: s.unfinishedOf}
 		outcome, err := file.Apply(old, change)
 		answer.Changes, answer.AbsentHosts = outcome.Changes, outcome.AbsentHosts
 		switch {

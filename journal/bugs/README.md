@@ -6,6 +6,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 - 2027-01-10 [ZE3: A block gave its word for a forked process's uploads](endings/a-forked-upload-completed-unread.md)
 - 2027-01-10 [K205: The word overruled what hosts knew](endings/the-word-overruled-what-hosts-knew.md)
+- 2027-01-10 [XA1 to XA4, XA8 to XA10: The word still passed unread bytes](endings/the-word-still-passed-unread-bytes.md)
 - 2027-01-10 [ZD1: A partition failed coflows that moved](endings/a-partition-failed-coflows-that-moved.md)
 - 2027-01-10 [A new caller spoke for an older coflow's unlisted callers](endings/a-new-caller-spoke-for-unlisted-ones.md)
 - [A lost upload made a complete coflow (T2, A1, T20)](endings/a-lost-upload-made-a-complete-coflow.md)
@@ -974,3 +975,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZB1: After Back, the dashboard's search box named another query](tools/the-search-box-kept-a-stale-name.md)
 - 2027-01-10 [ZB2: A capped department showed no bytes, and its team was marked as capped](tools/a-departments-row-was-empty.md)
 - 2027-01-10 [ZB3: The dashboard blamed another tenant for a cap](tools/a-tile-blamed-a-tenant-for-a-cap.md)
+- 2027-01-10 [XA6, XA7: The laws of a policy file had gaps](tools/the-laws-had-gaps.md)

@@ -183,7 +183,7 @@ func TestAnAgentFrozenForGood(t *testing.T) {
 	for name, frozen := range map[string]int{"sender": 0, "receiver": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			x := newTrial(t, 170*time.Second)
+			x := newTrial(t, 170*time.Second+3*briefIdle)
 			c := x.registerImpatient("frozen")
 			x.expect("the seal", errorOf(x.Seal(x.ctx, c.ID, client.FirstFlows(1))), nil)
 			r, sent := x.start(c.Ticket, client.Flow{}, "h1", 20e6)
@@ -194,7 +194,11 @@ func TestAnAgentFrozenForGood(t *testing.T) {
 			}()
 			time.Sleep(2 * time.Second)
 			x.hosts[frozen].pause()
-			time.Sleep(3 * briefIdle)
+			select {
+			case <-[]<-chan error{read, sent}[frozen]:
+			case <-time.After(150 * time.Second): // two time-outs of a minute
+				t.Error("the flow's end on the healthy host has had no error")
+			}
 			x.expectState(c.ID, client.Active) // For all that the leader knows, that host is cut off and still moves other flows.
 			x.must("host", "remove", x.hosts[frozen].name)
 			patience, stop := context.WithTimeout(x.ctx, 3*briefIdle)
@@ -203,11 +207,6 @@ func TestAnAgentFrozenForGood(t *testing.T) {
 			c, _ = x.Get(x.ctx, c.ID)
 			if c.State != client.Failed || !strings.Contains(c.Reason, x.hosts[frozen].name) {
 				t.Errorf("its frozen host is removed, and a coflow with an idle time-out of %v is %v: %s", briefIdle, c.State, c.Reason)
-			}
-			select {
-			case <-[]<-chan error{read, sent}[frozen]:
-			case <-time.After(2 * time.Second):
-				t.Error("the flow's end on the healthy host has had no error")
 			}
 		})
 	}

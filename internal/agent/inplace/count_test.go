@@ -130,9 +130,10 @@ func TestACoflowThatMovesAtTheFloorIsNotAbandoned(t *testing.T) {
 			go io.Copy(p.client, noise())
 			go io.Copy(io.Discard, p.server)
 			time.Sleep(2 * idle)
+			must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: cluster.HostName(host)})) // Its silence would put the time-out off.
+			time.Sleep(idle / 2)
 			b.expectActive(cf)
 			p.client.SetWriteDeadline(time.Now())
-			must(b.Admin.Admin().RemoveHost(b.ctx, &apiv1.RemoveHostRequest{Name: cluster.HostName(host)})) // Its silence would put the time-out off.
 			ended, err := b.job.Wait(b.ctx, cf.ID)
 			if ended.State != client.Failed {
 				t.Errorf("its writer has stopped, and the coflow is %v: %v", ended.State, err)

@@ -64,3 +64,20 @@ func TestTheWordWaitsUntilAClaimsBytesAreRead(t *testing.T) {
 	must(io.ReadFull(p.server, make([]byte, 100)))
 	b.sealWithWord(cf)
 }
+
+// XA8. The reader's socket outlives the reset, and so do its bytes.
+func TestTheWordWaitsForTheBytesOfAConnectionThatWasReset(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf := b.register()
+	p := b.claim(b.connect(0, 1), cf)
+	must(p.client.Write(make([]byte, 100)))
+	must(io.ReadFull(p.server, make([]byte, 1)))
+	b.check(p.client.SetLinger(0))
+	b.check(p.client.Close())
+	ctx, cancel := context.WithTimeout(b.ctx, 9*time.Second)
+	defer cancel()
+	if got, _ := b.job.SealAndWait(ctx, cf.ID, client.Seal{Tunnels: true, Received: true}); got.State == client.Complete {
+		t.Error("the coflow is complete, and its server has read one byte of 100")
+	}
+}

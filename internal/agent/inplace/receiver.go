@@ -212,7 +212,7 @@ func (r *receiver) noteLag(now coflow.Time) {
 	lags := r.cameAt != 0 && r.came.Since(c.State().Read) > 0
 	if lags {
 		next, found := c.Expected()
-		lags = found && clamp.Earlier(next, r.came).Since(c.State().Read) > 0
+		lags = c.State().Has(clamp.Gone) || found && clamp.Earlier(next, r.came).Since(c.State().Read) > 0
 	}
 	r.in.ReaderLags, r.came, r.cameAt = lags, c.State().Received, now
 }

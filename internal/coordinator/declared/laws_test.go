@@ -33,7 +33,7 @@ func drawFile(t *rapid.T) string {
 	maybe("tenant_active", "0", "7")
 	maybe("idle_for", `"1m"`)
 	var tenants []string
-	for _, name := range []string{"ads", "data", "data/etl", "data/ml"} {
+	for _, name := range []string{"0s", "ads", "data", "data/etl", "data/ml"} {
 		if rapid.Bool().Draw(t, name) {
 			tenants = append(tenants, `"`+name+`"`)
 			fmt.Fprintf(&file, "[tenants.%q]\n", name)

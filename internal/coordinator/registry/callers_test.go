@@ -304,6 +304,8 @@ func TestALateWordCompletesNothingThatASilentHostMayDispute(t *testing.T) {
 	d.expect(sharing(0, 0), coflow.Active)
 	seal := Seal{Coflow: 1, Seal: coflow.Seal{Tunnels: true, Received: true}}
 	d.expect(seal, coflow.Active)
+	d.expect(End{{Coflow: 1, State: coflow.Unverified, Unheard: true, Wordless: true}}, coflow.Unknown)
+	d.expect(seal, coflow.Active)
 	d.expect(End{{Coflow: 1, State: coflow.Unverified, Unheard: true}}, coflow.Unknown)
 	d.expect(seal, coflow.Unverified)
 }

@@ -157,7 +157,7 @@ func (u *unpacker) seal() Seal {
 func appendEnd(dst []byte, endings End) []byte {
 	dst = appendNumbers(dst, uint64(len(endings)))
 	for _, e := range endings {
-		dst = appendTexts(appendNumbers(dst, uint64(e.Coflow), uint64(e.State), uint64(e.Service), uint64(e.Busiest), bitsOf(e.Unaccepted, e.Unheard)), e.Reason)
+		dst = appendTexts(appendNumbers(dst, uint64(e.Coflow), uint64(e.State), uint64(e.Service), uint64(e.Busiest), bitsOf(e.Unaccepted, e.Unheard, e.Wordless)), e.Reason)
 	}
 	return dst
 }
@@ -169,7 +169,8 @@ func (u *unpacker) end() End {
 			Coflow: coflow.ID(u.number()), State: coflow.State(u.upTo(math.MaxUint8)), Service: coflow.Bytes(u.number()), Busiest: coflow.Bytes(u.number()),
 		}
 		flags := u.number()
-		endings[i].Unaccepted, endings[i].Unheard, endings[i].Reason = flags&1 != 0, flags&2 != 0, u.text()
+		endings[i].Unaccepted, endings[i].Unheard, endings[i].Wordless = flags&1 != 0, flags&2 != 0, flags&4 != 0
+		endings[i].Reason = u.text()
 	}
 	return endings
 }

@@ -114,6 +114,16 @@ func (m *merge) goneAt(h coflow.Host) coflow.Time {
 	return coflow.Never
 }
 
+// takenForDeadAt returns when the last of the agents that stopped for good must be taken for dead, or 0 if there is none.
+func (m *merge) takenForDeadAt() (last coflow.Time) {
+	for _, f := range m.faults {
+		if f.End == coflow.Never && (f.Effect == record.AgentKilled || f.Effect == record.AgentPaused) {
+			last = max(last, f.Start+cmp.Or(m.run.DeadAfter, time.Hour))
+		}
+	}
+	return last
+}
+
 // outlasts reports whether every time-out had the chance to run out between from and to.
 func (m *merge) outlasts(from, to coflow.Time) bool {
 	return slices.ContainsFunc(spans{{from + m.clockError, to}}.minus(m.trouble), func(calm span) bool { return calm.to > calm.from+m.patience })

@@ -140,6 +140,11 @@ func TestCompleteAfterAck(t *testing.T) {
 			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
 			j.get(15*sec, coflow.Active, 100)
 		})},
+		plant{"its host is not yet taken for dead", "", pair(func(j *job, _ *stream) {
+			j.run.DeadAfter = 6 * sec
+			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
+			j.get(15*sec, coflow.Active, 100)
+		})},
 		plant{"its host went before anyone could report the flow", "", pair(func(j *job, _ *stream) {
 			j.fault(record.AgentKilled, 15*ms, coflow.Never, 3)
 			j.get(12*sec, coflow.Active, 100)

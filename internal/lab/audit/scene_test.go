@@ -37,7 +37,7 @@ type hostEvent struct {
 func newScene(length time.Duration) *scene {
 	return &scene{run: record.Run{
 		Kind: record.Simulated, Policy: "default", Hosts: 4, Scale: 1, Capacity: capacity, Slice: 0.1, Lease: 2 * sec,
-		Weights: map[string]float64{"ads": 3, "search": 1}, Patience: 10 * sec, Idle: 3 * sec, Start: epoch, End: epoch + length,
+		Weights: map[string]float64{"ads": 3, "search": 1}, Patience: 10 * sec, Idle: 3 * sec, DeadAfter: 3 * sec, Start: epoch, End: epoch + length,
 	}}
 }
 

@@ -49,6 +49,8 @@ type Run struct {
 	RoundTrip time.Duration `json:"round_trip_ns"` // between agents, on a healthy path
 	// Skew bounds how far any host's idea of the run's clock is from the truth. It is 0 where hosts share a clock.
 	Skew time.Duration `json:"skew_ns"`
+	// DeadAfter is how long the system allows that a silent host may be moving flows. 0 stands for an hour.
+	DeadAfter time.Duration `json:"dead_after_ns,omitempty"`
 	// Patience is longer than the system waits for a host or a peer. What hangs for that long, with no fault to blame,
 	// hangs for good. 0 stands for two minutes.
 	Patience time.Duration `json:"patience_ns"`

@@ -43,6 +43,9 @@ type Report struct {
 	Statement   Statement // about once a second
 	// OwesFirstAccount says that the log has no account of this agent yet, and so does not show that an earlier agent's disk is old.
 	OwesFirstAccount bool
+	// EmptyDisk says that this agent has found nothing of an earlier one's, whose acknowledgements may thus be lost.
+	EmptyDisk bool
+	FarEnds   []FarEnd // of each row that has a Rest
 
 	Coflows   []HostCoflow
 	Acks      []Acked       // Any that do not fit follow in the next reports, even after a full one.
@@ -121,8 +124,23 @@ type HostCoflow struct {
 	// Stirred says that a flow has moved since the last report, in a way that no count shows: a slow reader has taken bytes
 	// from its buffer, or a connection in place has run at the floor.
 	Stirred bool
-	// Drained says that the coflow is sealed, that its connections here rest, and that their programs have read all that came.
-	Drained bool
+	Rest    Rest
+}
+
+// A Rest tells whether the job's word may pass over a sealed coflow's connections that are still open on a host.
+type Rest uint8
+
+// The kinds of Rest.
+const (
+	NoRest  Rest = iota // The coflow is not sealed, has nothing open here, or has just moved.
+	Drained             // The programs here have read all that came.
+	Unread              // They may not have.
+)
+
+// A FarEnd is the other host of a connection that rests.
+type FarEnd struct {
+	Coflow coflow.ID
+	Host   coflow.Host
 }
 
 // A PortCoflow is one coflow's state on one port.

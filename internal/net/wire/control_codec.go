@@ -17,7 +17,7 @@ func (r *Report) Append(dst []byte) []byte { return encode(dst, r, (*Report).wal
 // Decode overwrites the report, reusing its slices. If it succeeds, no number is negative, infinite or NaN.
 func (r *Report) Decode(src []byte) error {
 	r.MoreAcks, r.Uncounted, r.Bursts = nil, nil, nil // Each report may keep its own, which are nearly always empty.
-	r.LastRows, r.Waits = nil, nil
+	r.LastRows, r.Waits, r.FarEnds = nil, nil, nil
 	r.Statement, r.Delays, r.UnsavedAcks = Statement{}, nil, nil
 	return decode(src, r, (*Report).walk)
 }
@@ -56,6 +56,13 @@ func (r *Report) walk(f *fields) {
 	boolean(f, 97, &r.InPlaceFault)
 	boolean(f, 98, &r.OwesFirstAccount)
 	rows(f, 99, &r.Waits, (*Wait).pack, (*Wait).unpack)
+	boolean(f, 110, &r.EmptyDisk)
+	list(f, 111, &r.FarEnds, (*FarEnd).walk)
+}
+
+func (e *FarEnd) walk(f *fields) {
+	integer(f, 1, &e.Coflow)
+	integer(f, 2, &e.Host)
 }
 
 func (t *CoflowTally) walk(f *fields) {
@@ -99,7 +106,7 @@ func (u *HostCoflow) pack(r *row) int {
 	r[23] = uint64(u.Ports[coflow.Ingress].Buffered)
 	r[24] = uint64(u.Ports[coflow.Egress].Crossed)
 	r[25] = uint64(u.Ports[coflow.Ingress].Crossed)
-	r[26] = protowire.EncodeBool(u.Drained)
+	r[26] = uint64(u.Rest)
 	return 27
 }
 
@@ -109,7 +116,7 @@ func (u *HostCoflow) unpack(r *row) bool {
 	u.Ports[coflow.Egress].Waiting = r[16] != 0
 	u.Ports[coflow.Ingress].Waiting = r[17] != 0
 	u.StillFor = time.Duration(r[18])
-	u.Stirred, u.Drained = r[19] != 0, r[26] != 0
+	u.Stirred, u.Rest = r[19] != 0, Rest(r[26])
 	u.Ports[coflow.Egress].Busy, u.Ports[coflow.Ingress].Busy = time.Duration(r[20]), time.Duration(r[21])
 	u.Ports[coflow.Egress].Buffered = coflow.Bytes(r[22])
 	u.Ports[coflow.Ingress].Buffered = coflow.Bytes(r[23])

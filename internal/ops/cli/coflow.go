@@ -32,7 +32,7 @@ func newRegisterCommand() *cobra.Command {
 		Short:   "Register a coflow, and print the ticket that opens its flows",
 		Long: `Register waits through queueing and refusals until the coflow is admitted. Its ticket, which is a secret, goes to
 stdout and its ID to stderr. Registering the same name again gives the same coflow, so it is safe to repeat.
-A name cannot be all digits, so that other commands can take either a name or an ID.
+A name cannot be a number of 15 digits or more, so that other commands can take either a name or an ID.
 
 With no name, one is drawn. The registration is committed when the command succeeds, unless you give --provisional.
 The agent on this host may then answer at once, even with no coordinator. Such a ticket works, but only a later
@@ -343,7 +343,7 @@ func showCoflow(w io.Writer, cf client.Coflow) {
 	t.row("name", cf.Name)
 	t.row("tenant", cf.Tenant)
 	if cf.Job != "" {
-		t.row("job", cf.Job)
+		t.row("job", coflow.Printable(cf.Job))
 	}
 	if cf.Urgency != "" {
 		t.row("urgency", cf.Urgency)

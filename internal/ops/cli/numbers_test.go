@@ -31,6 +31,12 @@ func TestANumberNeverStandsForAnotherTenantsCoflow(t *testing.T) {
 	if got := run(admin, "show --tenant search "+victim, exitOK); got.State != client.Active {
 		t.Errorf("the other tenant's coflow is %v", got.State)
 	}
+	run(ads, "register stage --job night\u202ely", exitOK)
+	var shown bytes.Buffer
+	Run(t.Context(), []string{"show", "stage", "--config", c.File(), "--token-file", ads}, nil, &shown, &shown)
+	if !strings.Contains(shown.String(), "night?ly") {
+		t.Errorf("the job's name is not made printable in %+q", &shown)
+	}
 	dated := run(ads, "register 20270110", exitOK)
 	if got := run(ads, "show 20270110", exitOK); got.ID != dated.ID {
 		t.Errorf("the name gives %+v", got)

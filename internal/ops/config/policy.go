@@ -237,7 +237,7 @@ func (p PolicyFile) flatten(values map[string]string) error {
 				visit(append(slices.Clip(key), fmt.Sprint(item)), true)
 			}
 		default:
-			if value != int64(0) && value != "0s" {
+			if value != int64(0) && (value != "0s" || key[0] == "owners") { // An owner's tenant may have that name.
 				values[dotted(key)] = fmt.Sprint(value)
 			}
 		}

@@ -39,10 +39,10 @@ type hostCoflow struct {
 	// These fields are for reports.
 	stirredAt    coflow.Time // when one of its flows last opened, moved or ended
 	stirred      bool        // see wire.HostCoflow.Stirred
-	drained      bool        // see wire.HostCoflow.Drained
-	holdsUnread  bool        // This review has found a flow whose program may not have read all that was sent to it.
-	changed      bool        // it belongs in the next report
-	grown        [2]bool     // by side: its count has grown since it was last reported
+	standsStill  bool        // See flow.unwatched.
+	rest         rest
+	changed      bool    // it belongs in the next report
+	grown        [2]bool // by side: its count has grown since it was last reported
 	told         toldRow
 	tallyQueued  bool // its tally belongs in the next reports
 	widthFlagged bool // the leader has been told at once that it may be wide

@@ -163,8 +163,8 @@ func (cs *Coflows) noteRankChanged(now coflow.Time, c *hostCoflow) {
 	}
 }
 
-// drainedAfter keeps a busy connection's pauses from costing reports.
-const drainedAfter = time.Second
+// watchedAfter is how long a coflow stands still before its flows ask whether their peers live.
+const watchedAfter = time.Minute
 
 // noteStirred has the next report say that a coflow has moved, although its counts may not have.
 func (cs *Coflows) noteStirred(now coflow.Time, c *hostCoflow) {
@@ -212,7 +212,8 @@ func (cs *Coflows) review(now coflow.Time, closeEnded func(coflow.Time, *hostCof
 }
 
 func (cs *Coflows) finishFigures(now coflow.Time, c *hostCoflow) {
-	cs.reviewDrained(now, c)
+	cs.reviewRest(now, c)
+	c.standsStill = !c.id.Standing() && now-c.stirredAt >= watchedAfter
 	for side := range c.ports {
 		p := &c.ports[side]
 		to := p.gated.ThrottledTo()
@@ -226,16 +227,6 @@ func (cs *Coflows) finishFigures(now coflow.Time, c *hostCoflow) {
 		p.Waiting = p.waiting
 		p.waiting = false
 	}
-}
-
-// reviewDrained tells the leader whether the job's word may pass over the connections that are still open here.
-func (cs *Coflows) reviewDrained(now coflow.Time, c *hostCoflow) {
-	isAsked := c.seal != nil && c.seal.Tunnels && !c.state.Ended() && (c.told.open || c.told.held)
-	drained := isAsked && !c.holdsUnread && now-c.stirredAt >= drainedAfter
-	if isAsked && drained != c.drained {
-		cs.noteChanged(c)
-	}
-	c.drained, c.holdsUnread = drained, false
 }
 
 func (cs *Coflows) outcomes(yield func(coflow.Tenant, *outcome.Cache) bool) {

@@ -174,6 +174,7 @@ func (p *hostPort) reviewFlow(now coflow.Time, f *flow) {
 			p.paths.Uplink.Count(p.onUplink(now, f))
 		}
 	}
+	f.noteFarEnd(now)
 	f.tellMissing(now)
 	f.unanswered += gate.ReviewPeriod
 	if !f.unwatched() || f.peer.Silence(now) < gate.ReviewPeriod {

@@ -93,13 +93,16 @@ func (c *hostCoflow) reportedPorts(now coflow.Time) [2]wire.PortCoflow {
 
 func (c *hostCoflow) tellRow(now coflow.Time, r *wire.Report, held bool) {
 	row := wire.HostCoflow{
-		Coflow: c.id, Held: held, Stirred: c.stirred, Drained: c.drained,
+		Coflow: c.id, Held: held, Stirred: c.stirred, Rest: c.rest.kind,
 		Ports: c.reportedPorts(now),
 	}
 	if r.Full {
 		row.StillFor = (now - c.stirredAt).Truncate(time.Second)
 	}
 	r.Coflows = append(r.Coflows, row)
+	for _, far := range c.rest.farEnds {
+		r.FarEnds = append(r.FarEnds, wire.FarEnd{Coflow: c.id, Host: far})
+	}
 	c.told = toldRow{open: c.awaited() > 0, held: held, bytes: c.portBytes()}
 }
 

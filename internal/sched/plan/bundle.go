@@ -20,7 +20,7 @@ type Bundle struct {
 	reports []wire.Report // without the items below
 	hosts   []coflow.Host // one for each report, in which a host shard finds its own
 	senders []sender      // likewise, which that shard fills in
-	unusual []int         // the reports that have refused moves or uncounted coflows
+	unusual []int         // the reports that have uncounted coflows or far ends
 
 	coflows byShard[wire.HostCoflow]
 	acks    byShard[wire.Acked]
@@ -110,7 +110,7 @@ func (b *Bundle) Set(reports ...*wire.Report) *Bundle {
 		kept := &b.reports[i]
 		kept.Coflows, kept.Acks, kept.Marks, kept.Tallies = nil, nil, nil, nil
 		kept.Shares, kept.Crossings = keep(&b.shares, r.Shares), keep(&b.crossings, r.Crossings)
-		if len(r.Uncounted) > 0 {
+		if len(r.Uncounted) > 0 || len(r.FarEnds) > 0 {
 			b.unusual = append(b.unusual, i)
 		}
 		b.rows += Rows(r)

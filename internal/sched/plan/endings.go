@@ -34,6 +34,9 @@ type connections struct {
 	openOn   map[*host]uint32 // the hosts that have one open, each with the session in which it has said so
 	// witnesses may have had connections or flows that their rows do not show. They are sorted, and the list is never changed in place.
 	witnesses []coflow.Host
+	// belier has had unread bytes well after the job's word, or is nil. lostSight says that a host has since lost track of what it had open.
+	belier    *host
+	lostSight bool
 	sealedAt  coflow.Time
 	openAt    coflow.Time // when one was last found open, since the seal
 	hasNews   bool        // The coflow is in its shard's toJudge.
@@ -87,25 +90,37 @@ func (c *activeCoflow) isDrained(now coflow.Time) bool {
 		return false
 	}
 	for hc := range c.hosts.all {
-		if _, connected := c.openOn[hc.host]; (connected || hc.open() > 0) && !hc.drained {
+		if _, connected := c.openOn[hc.host]; (connected || hc.open() > 0) && hc.rest != wire.Drained {
 			return false
 		}
 	}
 	return true
 }
 
-// mayHaveLostAcks reports whether a restart, a removal or a restore may have destroyed acknowledgements, and all hosts have since
+// isBelied reports whether a host has shown the job's word to be false, and nobody can tell any more whether its bytes were read later.
+func (c *activeCoflow) isBelied(now coflow.Time) bool {
+	if c.belier == nil && c.seal.HasWord() && now-c.sealedAt >= MaxSilence {
+		for hc := range c.hosts.all {
+			if hc.rest == wire.Unread && hc.open() > 0 && !c.shard.planner.isSilent(now, hc.host) {
+				c.belier, c.lostSight = hc.host, false
+			}
+		}
+	}
+	return c.belier != nil && (c.lostSight || c.evidence.Worst().Outcome != coflow.Clean)
+}
+
+// mayHaveLostAcks reports whether a lost disk, a removal or a restore may have destroyed acknowledgements, and all hosts have since
 // had their say: none has a flow open, or has seen one fail.
 func (c *activeCoflow) mayHaveLostAcks(now coflow.Time) bool {
 	p := c.shard.planner
 	return c.openFlows == 0 && c.evidence.Worst().Outcome == coflow.Clean && len(p.hidden) == 0 && c.isReported(now) &&
-		(c.revived || p.lastTurnover() > c.turnover)
+		(c.revived || p.lastLossOfRecords() > c.turnover)
 }
 
 // IsSettled reports whether no connection of a coflow is open, has broken, or may have on a silent host. The job's word may then end it.
 func (p *Planner) IsSettled(now coflow.Time, id coflow.ID) bool {
 	if c := p.activeCoflow(id); c != nil {
-		return c.ending == nil && !c.mayBeOpen(now) && c.evidence.Worst().Outcome != coflow.Lost && len(c.silentWitnesses(now, false)) == 0
+		return c.ending == nil && c.belier == nil && !c.mayBeOpen(now) && c.evidence.Worst().Outcome != coflow.Lost && len(c.silentWitnesses(now)) == 0
 	}
 	early := p.coflowShardOf(id).early[id] // Its provisional ticket may be in use, on any host.
 	return len(p.hidden) == 0 && (early == nil || early.isSettled())
@@ -186,9 +201,9 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 		if facts.Open {
 			c.openAt, facts.Drained = now, c.isDrained(now)
 		}
-		silent = c.silentWitnesses(now, facts.Open)
+		silent = c.silentWitnesses(now)
 		facts.Unheard, facts.Overdue = len(silent) > 0, now-max(c.activeAt, c.sealedAt) >= witnessPatience
-		facts.Reported = c.isReported(now)
+		facts.Reported, facts.Belied = c.isReported(now), c.isBelied(now)
 	} else if !facts.FlowsArrived && c.seal.HasWord() {
 		facts.AcksLost = c.mayHaveLostAcks(now)
 	}
@@ -196,7 +211,10 @@ func (c *activeCoflow) judge(now coflow.Time, timedOut bool) {
 	case coflow.Complete:
 		c.end(state, "")
 	case coflow.Unverified:
-		c.endAs(Ending{State: state, Reason: c.whyUnverified(silent), Unaccepted: c.seal.Partial, Unheard: facts.Unheard})
+		c.endAs(Ending{
+			State: state, Reason: c.whyUnverified(silent), Unaccepted: c.seal.Partial,
+			Unheard: facts.Unheard || facts.Belied, Wordless: !c.seal.HasWord(),
+		})
 	case coflow.Failed:
 		c.end(state, c.whyFailed())
 	}
@@ -210,7 +228,9 @@ func (c *activeCoflow) isReported(now coflow.Time) bool {
 }
 
 func (c *activeCoflow) whyUnverified(silent []coflow.Host) string {
-	if c.seal.HasWord() {
+	if c.seal.HasWord() && len(silent) == 0 {
+		return fmt.Sprintf("%s %s; send them again in a new coflow", c.shard.planner.name(c.belier.id), verdict.Belied)
+	} else if c.seal.HasWord() {
 		return fmt.Sprintf("%s %s; a job that has checked its receivers can seal with `accept_broken` too", c.shard.planner.nameAll(silent), verdict.Silence)
 	}
 	reason := verdict.NoWord + ": seal with `received` once they have"
@@ -256,7 +276,7 @@ func (c *activeCoflow) whyAbandoned(now coflow.Time) string {
 	for hc := range c.hosts.all {
 		switch _, connected := c.openOn[hc.host]; {
 		case !connected && openFlows(&hc.ports) == 0:
-		case !hc.drained:
+		case hc.rest != wire.Drained:
 			return fmt.Sprintf("; a connection on %s has not been seen to end, and may hold unread bytes", p.name(hc.id))
 		case why == "":
 			why = fmt.Sprintf("; a connection on %s has not been seen to end", p.name(hc.id))

@@ -183,16 +183,17 @@ func TestTheWordWaitsForAnOpenConnectionsEnd(t *testing.T) {
 // E8 and K205.
 func TestTheWordPassesAnOpenConnectionOnlyOnceItRestsAndIsRead(t *testing.T) {
 	for name, c := range map[string]struct {
-		drained bool
-		living  []coflow.Host
-		after   time.Duration
-		want    coflow.State
-		reason  string
+		rest   wire.Rest
+		living []coflow.Host
+		after  time.Duration
+		want   coflow.State
+		reason string
 	}{
-		"all is read":           {true, everyHostOfTerm, stillAfter, coflow.Complete, ""},
-		"bytes are unread":      {false, everyHostOfTerm, 10 * time.Minute, coflow.Failed, "host 0 has not been seen to end, and may hold unread bytes"},
-		"its host is silent":    {true, []coflow.Host{1, 2}, witnessPatience, coflow.Unverified, "host 0 " + verdict.Silence},
-		"its far end may be so": {true, []coflow.Host{0, 2}, witnessPatience, coflow.Unverified, "host 1 " + verdict.Silence},
+		"all is read":           {wire.Drained, everyHostOfTerm, stillAfter, coflow.Complete, ""},
+		"bytes are unread":      {wire.Unread, everyHostOfTerm, 10 * time.Minute, coflow.Failed, "host 0 has not been seen to end, and may hold unread bytes"},
+		"its host is silent":    {wire.Drained, []coflow.Host{1, 2}, witnessPatience, coflow.Unverified, "host 0 " + verdict.Silence},
+		"its far end is silent": {wire.Drained, []coflow.Host{0, 2}, witnessPatience, coflow.Unverified, "host 1 " + verdict.Silence},
+		"a bystander is silent": {wire.Drained, []coflow.Host{0, 1}, stillAfter, coflow.Complete, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newTerm(t, Progress{})
@@ -202,9 +203,7 @@ func TestTheWordPassesAnOpenConnectionOnlyOnceItRestsAndIsRead(t *testing.T) {
 				l.beat(time.Second, 0, 1, 2)
 				l.report(0, receiving(1+moved, 1))
 			}
-			resting := receiving(20, 1)
-			resting.Coflows[0].Drained, resting.Coflows[0].Ports[coflow.Ingress].Backlogged = c.drained, 0
-			l.report(0, resting)
+			l.report(0, resting(c.rest, 1))
 			l.beat(c.after-time.Second, c.living...)
 			l.want(coflow.Active, "")
 			l.beat(2*time.Second+promptly, c.living...)

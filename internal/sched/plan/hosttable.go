@@ -15,7 +15,7 @@ type hostCoflow struct {
 	index   uint32 // in its table
 	held    bool   // The host still takes tunnels for the coflow, or has yet to tell some of its tallies or watermarks.
 
-	drained        bool // See wire.HostCoflow.
+	rest           wire.Rest
 	hasUnsentTerms bool
 	urged          urgency // the last with which a lease has been scheduled for those
 

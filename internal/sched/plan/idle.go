@@ -46,9 +46,10 @@ func (c *activeCoflow) failIfAbandoned(now coflow.Time) {
 		c.activeAt = now
 	}
 	// A slow coflow's rows are seconds apart in a large cluster, but its watermarks are not. A new leader's watermarks rise from old news.
+	// Of what moved behind a cut, a host whose agent has since restarted has only the watermarks.
 	if service := c.service(); service != c.lastService {
 		c.lastService = service
-		if p := c.shard.planner; p.heartbeat() == wire.MaxReportGap && (!c.inherited || now >= p.startedAt+ackGracePeriod) {
+		if p := c.shard.planner; p.hasJustHadReturn(now) || p.heartbeat() == wire.MaxReportGap && (!c.inherited || now >= p.startedAt+ackGracePeriod) {
 			c.activeAt = now
 		}
 	}

@@ -76,13 +76,13 @@ func TestALateReportOfADeadAgentDoesNotCloseItsSuccessorsTunnels(t *testing.T) {
 func TestSilenceFailsACoflowOnlyOnceItIsAbandoned(t *testing.T) {
 	l := newTerm(t, Progress{})
 	l.report(0, receiving(1, 1))
-	for n := range coflow.Bytes(15) { // Another host sees it move for longer than it may idle.
+	for n := range coflow.Bytes(15 + DeadAfter/time.Minute) { // Another host sees it move for longer than it may idle.
 		l.report(1, receiving(n, 0))
-		l.beat(time.Minute, 1)
+		l.beat(time.Minute, 1, 2)
 	}
-	l.beat(DeadAfter-l.now-time.Second, 1, 2)
+	l.beat(8*time.Minute+55*time.Second+sealGrace, 1, 2)
 	l.want(coflow.Active, "")
-	l.beat(3*time.Second, 1, 2)
+	l.beat(7*time.Second, 1, 2)
 	l.want(coflow.Failed, "host 0 took part, and has been silent")
 }
 

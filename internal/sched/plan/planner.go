@@ -205,7 +205,7 @@ func (s *coflowShard) admit(now coflow.Time, a *Admission) *activeCoflow {
 		lifecycle:   lifecycle{idle: a.Idle, activeAt: now, inherited: a.Inherited, proposedService: math.MaxInt64},
 	}
 	c.turnover, c.revived = a.Turnover, a.Revived
-	c.addWitnesses(a.Entrances)
+	c.addEntrances(now, a.Entrances)
 	c.restore(now, a.Progress)
 	c.marks.sinks.expected = int32(len(a.Hosts) / 2)
 	s.coflows.add(a.Ticket.Coflow, c)

@@ -29,6 +29,7 @@ type term struct {
 	found        []Ending
 	starts       []Start // as the log has them, the latest last
 	logStalls    bool    // No start is recorded.
+	wiped        []coflow.Host
 }
 
 func newTerm(t *testing.T, saved Progress) *term {
@@ -45,7 +46,7 @@ func (l *term) report(h coflow.Host, r wire.Report) {
 	r.Host = h
 	r.Incarnation = l.incarnations[h]
 	r.Seq = l.seq[h]
-	r.Full = l.seq[h] == 1
+	r.Full, r.EmptyDisk = l.seq[h] == 1, slices.Contains(l.wiped, h)
 	r.Lease = l.leases[h].Fence
 	if r.SentAt == 0 {
 		r.SentAt = time.Duration(r.Seq-1) * time.Second // so that each is due a lease

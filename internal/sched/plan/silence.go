@@ -48,7 +48,11 @@ func (p *Planner) findHidden(now coflow.Time) {
 // mayMoveUnseen reports whether any coflow may. A host that has just returned may also have kept seals, which it has yet to repeat.
 func (p *Planner) mayMoveUnseen(now coflow.Time) bool {
 	isAway := func(h *host) bool { return now-h.toldAt >= MaxSilence }
-	return slices.ContainsFunc(p.hidden, isAway) || p.returnedAt != 0 && now-p.returnedAt < sealGrace
+	return slices.ContainsFunc(p.hidden, isAway) || p.hasJustHadReturn(now)
+}
+
+func (p *Planner) hasJustHadReturn(now coflow.Time) bool {
+	return p.returnedAt != 0 && now-p.returnedAt < sealGrace
 }
 
 // addWitnesses takes hosts that may have had a part in the coflow.
@@ -62,8 +66,33 @@ func (c *activeCoflow) addWitnesses(sorted []coflow.Host) {
 	}
 }
 
+// addEntrances leaves out those that had long been silent when the coflow began, or a job whose list has a dead host could never
+// complete. If one does take part, the far end of its connection names it.
+func (c *activeCoflow) addEntrances(began coflow.Time, sorted []coflow.Host) {
+	wasGone := func(id coflow.Host) bool {
+		h := c.shard.planner.hosts[id]
+		return h != nil && began-h.toldAt >= witnessPatience
+	}
+	if slices.ContainsFunc(sorted, wasGone) {
+		sorted = slices.DeleteFunc(slices.Clone(sorted), wasGone)
+	}
+	c.addWitnesses(sorted)
+}
+
+// noteFarEnds skips the coflows of other shards.
+func (s *coflowShard) noteFarEnds(ends []wire.FarEnd) {
+	for _, end := range ends {
+		if c := s.coflows.find(end.Coflow); c != nil {
+			if _, known := slices.BinarySearch(c.witnesses, end.Host); !known {
+				c.addWitnesses([]coflow.Host{end.Host})
+			}
+		}
+	}
+}
+
 // loseSightOf comes before the leader forgets what a host had open. If a new agent is the cause, that one has the last word.
 func (c *activeCoflow) loseSightOf(h *host) {
+	c.lostSight = true
 	if !h.inContact {
 		c.addWitnesses([]coflow.Host{h.id})
 	}
@@ -84,21 +113,24 @@ func hostsIn(saved *Progress) (hosts []coflow.Host) {
 	return slices.Compact(hosts)
 }
 
-// silentWitnesses returns the silent hosts that may know of a break or of unread bytes. The far end of an open connection
-// may be on any host that has lately fallen silent. A removed host's records are gone.
-func (c *activeCoflow) silentWitnesses(now coflow.Time, isOpen bool) (silent []coflow.Host) {
+// silentWitnesses returns the silent hosts that may know of a break or of unread bytes. A removed host's records are gone.
+func (c *activeCoflow) silentWitnesses(now coflow.Time) (silent []coflow.Host) {
 	p := c.shard.planner
-	for _, id := range c.witnesses {
-		if h := p.hosts[id]; h != nil && h.recorded.Number != 0 && p.isSilent(now, h) {
-			silent = append(silent, id)
-		}
-	}
-	for _, h := range p.hidden {
-		if isOpen && now-h.toldAt < witnessPatience+stillAfter && p.isSilent(now, h) && !slices.Contains(silent, h.id) {
+	hear := func(h *host) {
+		if h != nil && h.recorded.Number != 0 && p.isSilent(now, h) {
 			silent = append(silent, h.id)
 		}
 	}
-	return silent
+	for _, id := range c.witnesses {
+		hear(p.hosts[id])
+	}
+	for hc := range c.hosts.all {
+		if _, connected := c.openOn[hc.host]; connected || hc.open() > 0 {
+			hear(hc.host)
+		}
+	}
+	slices.Sort(silent)
+	return slices.Compact(silent)
 }
 
 // lostHosts returns the silent and the removed hosts that have had a part in the coflow.

@@ -132,11 +132,12 @@ func TestTheWordStandsInOnlyForAnAcknowledgementWhoseRecordMayBeGone(t *testing.
 		want   coflow.State
 	}{
 		"no record is gone":         {func(*term) {}, everyHostOfTerm, coflow.Active},
-		"an agent has restarted":    {func(l *term) { l.restart(2, wire.Report{}) }, everyHostOfTerm, coflow.Complete},
+		"an agent has restarted":    {func(l *term) { l.restart(2, wire.Report{}) }, everyHostOfTerm, coflow.Active}, // XA2
+		"a disk was lost":           {func(l *term) { l.wipe(2) }, everyHostOfTerm, coflow.Complete},
 		"a host was removed":        {func(l *term) { l.removeHost2(4) }, []coflow.Host{0, 1}, coflow.Complete},
-		"another host is silent":    {func(l *term) { l.restart(2, wire.Report{}) }, []coflow.Host{0, 2}, coflow.Active},
-		"a host has seen it fail":   {func(l *term) { l.restart(2, wire.Report{}); l.report(0, failed) }, everyHostOfTerm, coflow.Active},
-		"a host has it open":        {func(l *term) { l.restart(2, wire.Report{}); l.report(0, receiving(1, 1)) }, everyHostOfTerm, coflow.Active},
+		"another host is silent":    {func(l *term) { l.wipe(2) }, []coflow.Host{0, 2}, coflow.Active},
+		"a host has seen it fail":   {func(l *term) { l.wipe(2); l.report(0, failed) }, everyHostOfTerm, coflow.Active},
+		"a host has it open":        {func(l *term) { l.wipe(2); l.report(0, receiving(1, 1)) }, everyHostOfTerm, coflow.Active},
 		"it failed, and was resent": {func(l *term) { l.report(0, failed); l.report(0, attempt(0, 1, wire.Delivered, 0)) }, everyHostOfTerm, coflow.Complete},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,5 +149,101 @@ func TestTheWordStandsInOnlyForAnAcknowledgementWhoseRecordMayBeGone(t *testing.
 			l.beat(2*hostTimeout, c.living...)
 			l.want(c.want, "")
 		})
+	}
+}
+
+// wipe gives a host a new agent on an empty disk.
+func (l *term) wipe(h coflow.Host) {
+	l.wiped = append(l.wiped, h)
+	l.restart(h, wire.Report{})
+}
+
+// resting is the report of a host that has a connection open to another.
+func resting(rest wire.Rest, farEnd coflow.Host) wire.Report {
+	r := receiving(20, 1)
+	r.Coflows[0].Rest, r.Coflows[0].Ports[coflow.Ingress].Backlogged = rest, 0
+	r.FarEnds = []wire.FarEnd{{Coflow: 1, Host: farEnd}}
+	return r
+}
+
+// XA1.
+func TestTheWordWaitsForAFarEndHoweverLongItHasBeenSilent(t *testing.T) {
+	for _, before := range []time.Duration{time.Second, 10 * time.Second, 2 * DeadAfter} {
+		l := newTerm(t, Progress{})
+		l.activeCoflow(1).idle = 3 * DeadAfter
+		l.beat(time.Second, 0, 1, 2)
+		l.beat(before, 0, 2)
+		l.report(0, connected)
+		l.Seal(l.now, 1, withWord)
+		l.report(0, resting(wire.Drained, 1))
+		l.beat(witnessPatience+time.Second, 0, 2)
+		l.want(coflow.Unverified, "host 1 "+verdict.Silence)
+	}
+}
+
+// XA3. Host 0 holds unread bytes after the word.
+func TestNoFaultMakesAFalseWordTrue(t *testing.T) {
+	closed := tallied(coflow.Tally{})
+	for name, c := range map[string]struct {
+		then func(*term)
+		want coflow.State
+	}{
+		"they are read":           {func(l *term) { l.report(0, closed) }, coflow.Complete},
+		"their host reboots":      {func(l *term) { l.restart(0, wire.Report{}) }, coflow.Unverified},
+		"it loses sight of them":  {func(l *term) { l.report(0, tallied(coflow.Tally{Outcome: coflow.InDoubt})) }, coflow.Unverified},
+		"a bystander restarts":    {func(l *term) { l.restart(2, wire.Report{}); l.report(0, closed) }, coflow.Complete},
+		"the far end sees a loss": {func(l *term) { l.restart(0, wire.Report{}); l.report(1, tallied(reset)) }, coflow.Failed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTerm(t, Progress{})
+			l.report(0, receiving(20, 1))
+			l.Seal(l.now, 1, withWord)
+			l.report(0, resting(wire.Unread, 1))
+			l.beat(2*time.Second, 0, 1, 2)
+			c.then(l)
+			l.beat(time.Second, 0, 1, 2)
+			l.want(c.want, map[coflow.State]string{coflow.Unverified: "host 0 " + verdict.Belied}[c.want])
+		})
+	}
+}
+
+func TestAWordThatOvertakesAnEndingWaitsForTheSilentHost(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Entrances: []coflow.Host{2}, Idle: 10 * time.Minute})
+	l.beat(time.Second, 0, 1, 2)
+	l.Seal(l.now, 1, noWord)
+	l.beat(2*MaxSilence, 0, 1)
+	l.want(coflow.Unverified, verdict.NoWord)
+	l.found = nil
+	l.Seal(l.now, 1, withWord)
+	l.beat(10*time.Second, 0, 1)
+	l.want(coflow.Active, "")
+	l.restart(2, wire.Report{})
+	l.beat(promptly, 0, 1, 2)
+	l.want(coflow.Complete, "")
+}
+
+// XA9.
+func TestWatermarksFromBehindACutShowThatACoflowHasMoved(t *testing.T) {
+	const idle = 20 * time.Second
+	l := newTerm(t, Progress{})
+	l.activeCoflow(1).idle = idle
+	l.beat(time.Second, 0, 1, 2)
+	l.beat(10*idle, 0, 1)
+	l.restart(2, wire.Report{})
+	l.mark(2, wire.Watermark{Flow: coflow.FirstTunnelFlow, Bytes: 3, Sink: wire.TunnelSink(2, 0)})
+	l.beat(idle, 0, 1, 2)
+	l.want(coflow.Active, "")
+	l.beat(sealGrace+3*housekeepingPeriod, 0, 1, 2)
+	l.want(coflow.Failed, "abandoned")
+}
+
+func TestALongDeadEntranceHoldsUpNoNewCoflow(t *testing.T) {
+	l := newTerm(t, Progress{})
+	l.beat(time.Second, 0, 1, 2)
+	l.beat(witnessPatience+time.Second, 0, 1)
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 3, Weight: 1}, Entrances: []coflow.Host{0, 2}})
+	if !l.IsSettled(l.now, 3) {
+		t.Error("the word would wait for a host that was dead before the coflow began")
 	}
 }

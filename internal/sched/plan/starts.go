@@ -102,3 +102,16 @@ func (p *Planner) lastTurnover() (last Turnover) {
 	}
 	return last
 }
+
+// lastLossOfRecords returns the number of the latest removal, or start on an empty disk. It is 0 for a start that the log lacks.
+func (p *Planner) lastLossOfRecords() (last Turnover) {
+	for _, h := range p.sortedHosts {
+		if h.emptyDisk {
+			last = max(last, h.start())
+		}
+	}
+	for _, gone := range p.removals {
+		last = max(last, gone.Number)
+	}
+	return last
+}

@@ -89,5 +89,9 @@ type Ending struct {
 	Busiest coflow.Bytes // the most through one port
 
 	Unaccepted bool // Not every caller has sealed, so the seal's AcceptBroken is not the whole job's.
-	Unheard    bool // A host that may know of a break was silent, so the job's word would not have completed the coflow.
+	Unheard    bool // A host that may know of a break was silent, or one has belied the word, so the job's word would not have completed the coflow.
+	Wordless   bool // The planner had not heard the word.
 }
+
+// IsOvertaken reports whether the word has voided an ending on its way to the log. The coflow must then wait for its silent hosts.
+func (e *Ending) IsOvertaken(s *coflow.Seal) bool { return e.Unheard && e.Wordless && s.HasWord() }

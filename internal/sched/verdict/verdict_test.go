@@ -50,22 +50,22 @@ func TestTheRule(t *testing.T) {
 }
 
 func TestEveryEndingIsAsPromised(t *testing.T) {
-	for bits := range 1 << 13 {
+	for bits := range 1 << 14 {
 		is := func(bit int) bool { return bits>>bit&1 == 1 }
 		s := &coflow.Seal{Tunnels: is(0), AcceptBroken: is(1), Received: is(2), Partial: is(3)}
 		if s.AcceptBroken && !s.Tunnels && is(5) { // A coflow of streams has no connection that could break.
 			continue
 		}
 		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Drained: is(8), TimedOut: is(9)}
-		c.AcksLost, c.Unheard, c.Overdue = is(10), is(11), is(12)
-		disputed := !s.AcceptBroken && (c.Unheard || c.Open && !c.Drained)
+		c.AcksLost, c.Unheard, c.Overdue, c.Belied = is(10), is(11), is(12), is(13)
+		disputed := !s.AcceptBroken && (c.Unheard || c.Belied || c.Open && !c.Drained)
 		word, unaccepted := s.Received && !s.Partial, c.Broken && (!s.AcceptBroken || s.Partial)
 		got := Decide(c)
 		if kept := map[coflow.State]bool{
 			coflow.Active:     !c.TimedOut || !c.FlowsArrived || c.Open, // It is then abandoned.
 			coflow.Complete:   !unaccepted && (s.Tunnels && c.FlowsArrived && word && !disputed || !s.Tunnels && (c.FlowsArrived || word && c.AcksLost)),
 			coflow.Failed:     unaccepted,
-			coflow.Unverified: s.Tunnels && c.FlowsArrived && (!word && !c.Open || word && disputed && c.Unheard) && !unaccepted,
+			coflow.Unverified: s.Tunnels && c.FlowsArrived && (!word && !c.Open || word && disputed && (c.Unheard || c.Belied)) && !unaccepted,
 		}[got]; !kept {
 			t.Errorf("%+v, under the seal %+v: got %v", c, *s, got)
 		}
