@@ -310,6 +310,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Clients and commands
 
+- 2027-01-10 [XB1 to XB5: The connectors' mends had bugs of their own](clients/the-connectors-mends-had-bugs.md)
 - 2027-01-10 [YE1: Spark read another application's rows](clients/spark-read-another-applications-rows.md)
 - 2027-01-10 [K220: Spark broadcast in clear under encrypt_payload](clients/spark-broadcast-in-clear.md)
 - 2027-01-10 [ZE4: A Spark session's shuffle ran as another tenant](clients/a-session-lost-its-tenant.md)

@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
+import threading
 import unittest
 from unittest import mock
 
 from shufflefair import Error
-from shufflefair.dask import _scheduler, _tunnel, _worker
+from shufflefair.dask import _patience, _scheduler, _tunnel, _worker
 from shufflefair.dask._room import Room
 
 
@@ -295,3 +296,27 @@ class Limits(unittest.IsolatedAsyncioTestCase):
 
 if __name__ == "__main__":
     unittest.main()
+
+
+class Outage(unittest.IsolatedAsyncioTestCase):
+    async def test_a_first_seal_does_not_wait_for_the_repeats_of_others(self):
+        """XB3. The next registration needs the slot that this seal frees."""
+        release = threading.Event()
+        self.addCleanup(release.set)
+        for _ in range(100):
+            _patience.ENDING_THREADS.submit(release.wait)
+        self.assertEqual(await asyncio.wait_for(_patience.patiently(lambda: "sealed", threads=_patience.ENDING_THREADS), 30), "sealed")
+
+    async def test_sends_share_a_failed_question(self):
+        """XB1. Each question takes the whole of the patience."""
+        questions = 0
+
+        async def refuse(**_):
+            nonlocal questions
+            questions += 1
+            await asyncio.sleep(0.01)
+            raise Error("bad_token", "it is unknown")
+
+        pool = _worker.Pool(mock.Mock(scheduler=mock.Mock(shufflefair_ticket=refuse)), mock.Mock(), Room(8), {}, in_place=False)
+        errors = await asyncio.gather(*(pool.connect("tcp://h1:7100") for _ in range(5)), return_exceptions=True)
+        self.assertEqual(([error.code for error in errors], questions), (["bad_token"] * 5, 1))

@@ -267,7 +267,7 @@ func (p *localPort) checkUser(conn *net.TCPConn, owner uint32) error {
 		user, noted = p.callers.strangerOf(conn)
 		if !noted {
 			if (&socket{conn: conn}).hungUp() && !hasDropped(conn) { // A FIN that was dropped may have had bytes with it.
-				return &Error{WrongUser, "it had ended, with no byte, before the agent could tell whose it was"}
+				return &Error{WrongUser, EndedEmpty}
 			}
 			if own, err := stateOf(conn); !p.alone || err != nil || own.reset || hasDropped(conn) {
 				return errOwnerUnknown
@@ -300,3 +300,6 @@ func awaitReadable(fd int, patience time.Duration) bool {
 		}
 	}
 }
+
+// EndedEmpty is the message of a refusal that has lost nothing.
+const EndedEmpty = "it had ended, with no byte, before the agent could tell whose it was"

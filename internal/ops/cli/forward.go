@@ -365,7 +365,7 @@ func (c *connectionTally) note(event tunnel.Event) {
 	case tunnel.Accepted:
 		c.open, c.accepted = c.open+1, true
 	case tunnel.Refused:
-		c.refused = c.refused || event.From != ""
+		c.refused = c.refused || event.From != "" && !strings.Contains(event.Message, tunnel.EndedEmpty)
 	case tunnel.Finished, tunnel.Broken:
 		c.open--
 	}

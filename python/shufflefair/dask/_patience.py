@@ -18,7 +18,7 @@ PASSING = TRANSIENT | {"peer_down", "peer_unreachable"}
 PATIENCE = 600.0
 
 # A call can block for seconds, so none takes a thread of the loop's own pool, which Dask needs. In an outage the endings pile
-# up, and must not hold up the calls that a running shuffle waits for.
+# up, so their repeats have threads of their own. Each first try keeps its turn, since a seal frees the next registration's slot.
 THREADS = ThreadPoolExecutor(32, thread_name_prefix="shufflefair")
 ENDING_THREADS = ThreadPoolExecutor(16, thread_name_prefix="shufflefair-ending")
 
@@ -28,12 +28,13 @@ def off_the_loop(call: Callable[[], T], threads: ThreadPoolExecutor = THREADS) -
 
 
 async def patiently(attempt: Callable[[], T], patience: float = PATIENCE, threads: ThreadPoolExecutor = THREADS) -> T:
-    """Repeats a blocking call off the event loop, for as long as its failure may pass."""
-    deadline, pause = time.monotonic() + patience, 0.01
+    """Repeats a blocking call off the event loop, for as long as its failure may pass. The repeats run on `threads`."""
+    deadline, pause, pool = time.monotonic() + patience, 0.01, THREADS
     while True:
         try:
-            return await off_the_loop(attempt, threads)
+            return await off_the_loop(attempt, pool)
         except Error as error:
+            pool = threads
             if error.code not in PASSING or time.monotonic() > deadline:
                 raise
             if pause < 1.0 <= 2 * pause:

@@ -26,7 +26,7 @@ from ._patience import (
     off_the_loop,
     patiently,
 )
-from ._worker import Senders
+from ._worker import LONGEST_PAUSE, Senders
 
 # A shuffle may pause for as long as its inputs take to compute. So its scheduler keeps its coflow alive, and only a dead
 # one's reach KEPT_ALIVE_MS. IDLE_MS is for a cluster that takes no keep-alives.
@@ -207,9 +207,15 @@ class Coflows(SchedulerPlugin):
         await asyncio.wait([question], timeout=ANSWER_PATIENCE)
         if not question.done():
             return ""
+        if question.cancelled() or not question.exception():
+            self._forget(key, question)
+        else:  # The other workers are between two questions.
+            asyncio.get_running_loop().call_later(2 * LONGEST_PAUSE, self._forget, key, question)
+        return None if question.cancelled() else question.result()
+
+    def _forget(self, key: tuple[str, int, bool], question: asyncio.Future[str | None]) -> None:
         if self._questions.get(key) is question:
             del self._questions[key]
-        return None if question.cancelled() else question.result()
 
     async def _ticket(self, shuffle_id: str, run_id: int, refused: bool = False) -> str | None:
         """Returns None if that run is over."""

@@ -69,6 +69,7 @@ class Pool:
         self._tunnels: dict[Comm, Tunnel] = {}
         self._expiries: dict[Comm, asyncio.TimerHandle] = {}  # of the idle ones
         self._asking = asyncio.Lock()  # One send asks for the ticket, and the others wait for that one.
+        self._failure: Exception | None = None  # of the latest question that has failed, which those who waited for it share
         self._opening: set[asyncio.Future[Comm]] = set()
         self._not_in_place: set[str] = set()
         self._closed = False
@@ -112,9 +113,16 @@ class Pool:
 
     async def _ticket_other_than(self, refused: str | None) -> str:
         """The scheduler may give the refused one again, if its coflow was cancelled."""
+        earlier = self._failure
         async with self._asking:
+            if self._failure and self._failure is not earlier:
+                raise self._failure
             if self._ticket == refused:
-                self._ticket = await self._ask_for_ticket(refused is not None)
+                try:
+                    self._ticket = await self._ask_for_ticket(refused is not None)
+                except Exception as error:
+                    self._failure = error
+                    raise
             if self._ticket is None:
                 raise self._over()
             return self._ticket
