@@ -22,7 +22,7 @@ const shortestID = 15
 // CheckNewName says why a new coflow may not have a valid name, if it may not. Stored coflows keep theirs.
 func CheckNewName(name string) error {
 	reordersLine := func(r rune) bool { return unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
-	if _, err := strconv.ParseUint(name, 10, 64); err == nil && len(name) >= shortestID {
+	if _, err := strconv.ParseUint(name, 10, 64); err == nil && len(name) >= shortestID && name[0] != '0' {
 		return fmt.Errorf("%s would be taken for an ID: put a letter in it", name)
 	} else if strings.ContainsFunc(name, reordersLine) {
 		return fmt.Errorf("%+.80q has a character that breaks or reorders a line: leave that out", name)

@@ -37,6 +37,7 @@ func TestANumberNeverStandsForAnotherTenantsCoflow(t *testing.T) {
 	if !strings.Contains(shown.String(), "night?ly") {
 		t.Errorf("the job's name is not made printable in %+q", &shown)
 	}
+	run(ads, "register 00000000000000000007", exitOK) // No ID is written so.
 	dated := run(ads, "register 20270110", exitOK)
 	if got := run(ads, "show 20270110", exitOK); got.ID != dated.ID {
 		t.Errorf("the name gives %+v", got)
