@@ -64,6 +64,7 @@ A false word is still believed if both ends are unheard and unnamed, if the brea
 | `TestAnAgentFrozenForGood`, `TestACoflowThatMovesAtTheFloorIsNotAbandoned` | Their coflows must stay active while the host is silent, and fail once it is removed. |
 | The tests in idle_test.go, `TestACoflowIsSettledOnlyWithNothingOpenOrBroken` | Their bystanders were silent by accident. They now report, or are removed. |
 | `TestATallyStandsInForTheMarksOfItsTunnels`, `TestTheBytesOfACoflowThatItsSealEndsReachItsCountAndUsage` | These check counts. One adds `accept_broken`, and the other waits for its ending. |
+| `TestTheJobsWordNeedsNoHost` | It demanded `complete` for the word alone with both ends cut off, which is K205, and passed only by outrunning their silence. That case now has both words, and the word alone is tried beside a dead bystander. |
 | The audit's check that a coflow ends, and the simulator's patience | Both allow the hour if an agent has stopped for good. |
 | The lab's audit, and its `TestTheWordWaitsForNoHost` | The word alone may wait while a host is silent, and end unverified after a minute of that. Both words are held to the old rule. |
 
