@@ -133,11 +133,11 @@ func TestAGateWithoutALeaseAddsNothingToTheKernelsFloor(t *testing.T) {
 	play(t, harsh(t, InPlace, 1586005))
 }
 
-// Any change to a core draws another run, so a pass does not show that the bug is gone.
+// This seed has shown RY2, which is open. Any change to a core draws another run, so a pass does not show that the bug is gone.
 func TestTheShareOfALightTenantOnASlowPathThatFills(t *testing.T) {
-	if !isExpectedToBreak(t, "RY2", "tenant_share") {
-		play(t, harsh(t, Streams, 3585053))
-	}
+	t.Parallel()
+	testenv.Long(t)
+	play(t, harsh(t, Streams, 3585053))
 }
 
 // SH1

@@ -34,3 +34,7 @@ So overdue bytes need a window that follows what is due, and not only the uplink
 **Test.** `TestNewFlowsDoNotStopTheClockOfASlowPath` in `gate` fails without the rule. The seed is no test of it: any change to a core draws another run, and it passed before the rule went in.
 
 A second reader found that the seed breaks `tenant_share` again after later changes: 1.27 s short, on the same uplink at 123 s. That run was not traced. So the seed has its mark back, in `TestTheShareOfALightTenantOnASlowPathThatFills`.
+
+## The seed passes again, by luck
+
+2027-01-10. After changes to endings and reports, none of which touches shares, seed 3585053 holds. A mark on a passing test fails CI, so it has none, and the row has a †. The bug is open, and needs a scenario that depends on no seed.
