@@ -899,6 +899,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW5: A removed cgroup lost its tenant](counts/a-removed-cgroup-lost-its-tenant.md)
 - 2027-01-10 [ZO2, ZW6: A user with two spellings had either tenant](counts/a-user-had-two-spellings.md)
 - 2027-01-10 [ZW7: A user who was made after the policy was never found](counts/a-later-user-was-never-found.md)
+- 2027-01-10 [ZO27: A cut-off host's download counted twice](counts/a-cut-off-hosts-download-counted-twice.md)
+- 2027-01-10 [ZO13: A search of an expired time gave no warning](counts/an-expired-time-gave-no-warning.md)
+- 2027-01-10 [ZO17: An emptied file of records was not copied again](counts/an-emptied-file-was-not-copied-again.md)
 - 2027-01-10 [A stream's success was on one disk (A73)](counts/a-success-was-on-one-disk.md)
 - 2027-01-10 [A block was told delivered while only its host's memory had the seal (K202)](endings/delivered-was-said-of-a-seal-in-memory.md)
 

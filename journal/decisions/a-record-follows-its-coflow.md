@@ -38,6 +38,6 @@ A search stopped after twice its page's records, since a coflow had at most two.
 ## What is left
 
 - A leader that dies within 10 s of a change leaves it undone if the coflow has been forgotten, or only adds bytes to a sum. Those still say "at least".
-- A coflow that its sum does not list, since that is full or from an earlier release, gets its record if it turns out large, and stays in the sum too.
-- A search by the old name still finds the record with that name.
+- A coflow that its sum does not list, since that is full or from an earlier release, gets its record if it turns out large, and stays in the sum too (LG2).
+- A search by the old name still finds the record with that name (LG3).
 - A coflow that leaves a sum lacks the waits that its hosts told late.

@@ -31,7 +31,7 @@ func (s *Store) Lacks(ctx context.Context, endings iter.Seq[Ending], own Unwritt
 	since := now
 	for e := range endings {
 		i, _ := slices.BinarySearchFunc(gaps, e.At, func(g Gap, at coflow.Time) int { return cmp.Compare(g.Until, at) })
-		if i < len(gaps) && gaps[i].Since <= e.At && len(inGaps) < maxRecovered {
+		if i < len(gaps) && gaps[i].Since <= e.At && e.At >= now-s.KeepFor && len(inGaps) < maxRecovered {
 			inGaps, since = append(inGaps, e), min(since, e.At)
 		}
 	}

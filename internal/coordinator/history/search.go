@@ -42,6 +42,9 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	}
 	now, asked := s.Now(), q.Since
 	q.Since = max(q.Since, now-s.KeepFor)
+	if q.Until != 0 && q.Until < q.Since { // With no start it asks about all that is kept, unless its end is before that.
+		asked = max(asked, 1)
+	}
 	if q.Owner != nil {
 		q.Tenant = cmp.Or(q.Tenant, q.Owner.Name)
 	}

@@ -90,8 +90,14 @@ func guard(do func() error) (err error) {
 
 // openFile opens a segment, and makes it if it is to be written and is not there.
 func openFile(path string, flags sqlite3.OpenFlag) (f *file, err error) {
-	if _, err := os.Stat(path); err != nil && flags&sqlite3.OPEN_CREATE == 0 {
-		return nil, err
+	if flags&sqlite3.OPEN_CREATE == 0 {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if info.Size() == 0 { // SQLite would take it for a sound database with no tables.
+			return nil, fmt.Errorf("%w: it is empty", errDamaged)
+		}
 	}
 	f = &file{path: path}
 	err = guard(func() (err error) {

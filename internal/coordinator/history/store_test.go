@@ -543,3 +543,43 @@ func TestAStoreWhoseDiskHangsSaysThatItIsFailing(t *testing.T) {
 		}
 	})
 }
+
+// ZO13
+func TestASearchThatEndsBeforeWhatIsKeptNamesAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open(Config{KeepFor: time.Hour})
+	w.play(s, 1, 1, time.Minute, true)
+	until := w.time()
+	w.now.Add(int64(2 * time.Hour))
+	if got := w.list(s, Query{Until: until}, 10); w.expectHonesty(got) != 1 || !got.Expired {
+		t.Errorf("asked about a time that it no longer keeps, it says %+v", got)
+	}
+	if got := w.list(s, Query{Until: w.time()}, 10); got.Expired {
+		t.Errorf("asked about a time that it keeps, it says %+v", got)
+	}
+	if got := s.Lacks(t.Context(), slices.Values([]Ending{{ID: 1, At: until}}), w.scribe.Unwritten()); len(got) > 0 {
+		t.Errorf("it would make the expired records of %v again", got)
+	}
+}
+
+// ZO17
+func TestAFileThatIsEmptiedWhileItsStoreRunsIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	sound, s := w.open(Config{}), w.open(Config{})
+	for range 2 {
+		w.play(sound, 1, 10, 24*time.Hour, true)
+		w.copyAll(s, sound)
+	}
+	sealed := s.view().segments[0].of
+	if err := os.Truncate(sealed.path, 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Give(t.Context(), &Pull{Has: []*storev1.HistorySpan{w.scribe.last.stored()}}); err == nil {
+		t.Fatal("it has read the empty file")
+	}
+	if copied := w.copyAll(s, sound); copied != 10 {
+		t.Errorf("it has copied %d of the file's 10 records again", copied)
+	}
+}

@@ -111,6 +111,19 @@ type Book struct {
 	ended   []Coflow // the oldest first
 	kept    int      // their parts
 	clocks  map[coflow.Host]hostClock
+	// silenced has the last report of each burst that was not over when its coflow ended, for as long as that coflow is kept.
+	// A report has a burst's totals, so if the burst is heard of again, only the rest belongs to the next coflow.
+	silenced map[burstKey]wire.Burst
+}
+
+type burstKey struct {
+	host    coflow.Host
+	source  coflow.Source
+	beganAt coflow.Time
+}
+
+func keyOf(host coflow.Host, burst wire.Burst) burstKey {
+	return burstKey{host, burst.Source, burst.BeganAt}
 }
 
 // A hostClock says how far the leader's clock is ahead of an agent's, by the report that was least delayed.
@@ -122,7 +135,10 @@ type hostClock struct {
 
 // NewBook takes the wall clock, so that its IDs are above those of earlier leaders.
 func NewBook(wall coflow.Time) *Book {
-	return &Book{lastID: coflow.FirstListed + coflow.ID(wall/idPeriod), active: map[coflow.Source][]*activeCoflow{}, clocks: map[coflow.Host]hostClock{}}
+	return &Book{
+		lastID: coflow.FirstListed + coflow.ID(wall/idPeriod), active: map[coflow.Source][]*activeCoflow{},
+		clocks: map[coflow.Host]hostClock{}, silenced: map[burstKey]wire.Burst{},
+	}
 }
 
 // Add takes in a report's bursts.
@@ -134,6 +150,10 @@ func (b *Book) Add(now coflow.Time, r *wire.Report) {
 	b.clocks[r.Host] = hostClock{r.Incarnation, ahead, now}
 	for _, burst := range r.Bursts[:min(len(r.Bursts), wire.MaxBursts)] {
 		began, moved := min(burst.BeganAt+ahead, now), min(burst.MovedAt+ahead, now)
+		recorded, resumes := b.silenced[keyOf(r.Host, burst)]
+		if resumes {
+			began = min(recorded.MovedAt+ahead, moved)
+		}
 		if c := b.coflowOf(r.Host, burst, began, moved); c != nil {
 			c.BeganAt, c.MovedAt, c.heardAt = min(c.BeganAt, began), max(c.MovedAt, moved), now
 			if c.parts[r.Host] == nil {
@@ -141,6 +161,9 @@ func (b *Book) Add(now coflow.Time, r *wire.Report) {
 			}
 			p := c.parts[r.Host]
 			p.HeardAt, p.Capacity = now, r.Capacity
+			if resumes && p.latest.BeganAt != burst.BeganAt {
+				p.latest = recorded
+			}
 			p.add(burst)
 			c.setRunning(p, !burst.Over)
 		}
@@ -238,9 +261,21 @@ func (b *Book) Review(now coflow.Time) (ended []Coflow) {
 	for _, c := range ended {
 		b.ended = append(b.ended, c)
 		b.kept += len(c.Parts)
+		for _, p := range c.Parts {
+			if key := keyOf(p.Host, p.latest); p.latest.Over {
+				delete(b.silenced, key)
+			} else {
+				b.silenced[key] = p.latest
+			}
+		}
 	}
 	for b.kept > maxKept {
 		b.kept -= len(b.ended[0].Parts)
+		for _, p := range b.ended[0].Parts {
+			if key := keyOf(p.Host, p.latest); b.silenced[key].MovedAt == p.latest.MovedAt {
+				delete(b.silenced, key)
+			}
+		}
 		b.ended[0] = Coflow{}
 		b.ended = b.ended[1:]
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const ms = time.Millisecond
@@ -70,5 +71,68 @@ func TestAnInferredCoflowsIDFitsANumberInJSON(t *testing.T) {
 	tell(b, 300*ms, 0, 100*ms, 300*ms, 10, false)
 	if id := b.Find(1, func(*Coflow) bool { return true })[0].ID; id >= 1<<53 || !id.Inferred() {
 		t.Errorf("the ID %d is not an inferred one below 2^53", id)
+	}
+}
+
+// ZO27
+func TestABurstThatOutlastsItsHostsSilenceCountsOnce(t *testing.T) {
+	b := NewBook(0)
+	var ended []Coflow
+	for i := range coflow.Time(3) {
+		now := (1 + 10*i) * time.Second
+		tell(b, now, 1, 100*ms, now, coflow.Bytes(100*i+50), false)
+		tell(b, now+ms, 1, 100*ms, now+ms, coflow.Bytes(100*i+100), i == 2)
+		ended = append(ended, b.Review(now+2*silence)...)
+	}
+	if len(ended) != 3 {
+		t.Fatalf("these have ended: %+v", ended)
+	}
+	from := 100 * ms
+	for _, c := range ended {
+		if c.Delivered() != 100 || c.BeganAt != from || c.NetworkTime().Busy != c.MovedAt-from {
+			t.Errorf("the 100 bytes after %v are in %+v", from, c)
+		}
+		from = c.MovedAt
+	}
+}
+
+func TestTheBookForgetsASilencedBurstWithItsCoflow(t *testing.T) {
+	b := NewBook(0)
+	tell(b, time.Second, 0, ms, time.Second, 1, false)
+	b.Review(2 * silence)
+	b.kept += maxKept
+	b.Review(3 * silence)
+	if len(b.ended)+len(b.silenced) > 0 {
+		t.Errorf("it has %+v and %+v", b.ended, b.silenced)
+	}
+}
+
+func TestAPausedLeaderAndItsSuccessorCountABurstOnce(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO8", Symptom: "the two leaders record 150 bytes"}) {
+		return
+	}
+	paused, next := NewBook(0), NewBook(3*time.Second)
+	tell(paused, time.Second, 0, 100*ms, time.Second, 50, false)
+	paused.Review(time.Second)
+	tell(next, 4*time.Second, 0, 100*ms, 4*time.Second, 100, true)
+	var recorded coflow.Bytes
+	for _, c := range append(paused.Review(7*time.Second), next.Review(7*time.Second)...) {
+		recorded += c.Delivered()
+	}
+	if recorded != 100 {
+		t.Errorf("the two leaders record %d bytes, of 100", recorded)
+	}
+}
+
+func TestAnUploadToAnExternalServerHasItsSize(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZW14", Symptom: "the upload has 0 bytes"}) {
+		return
+	}
+	b := NewBook(0)
+	burst := wire.Burst{Source: dask, BeganAt: 100 * ms, MovedAt: time.Second, Over: true}
+	burst.Ports[coflow.Egress].Bytes = 60 * coflow.MB // The server has no agent to report the other side.
+	b.Add(time.Second, &wire.Report{SentAt: time.Second, Bursts: []wire.Burst{burst}})
+	if got := b.Review(time.Minute)[0].Delivered(); got != 60*coflow.MB {
+		t.Errorf("the upload has %d bytes", got)
 	}
 }

@@ -14,7 +14,7 @@
 - Bytes are told to the log only once the reader holds them, or the stream has rested for a second. A report could otherwise leave before the disk has its offsets.
 
 The second rule first had no second of rest. `TestARetryAfterTheCompletionIsCounted` then failed: a reader need not say that it holds the last bytes of an open stream, so those were never billed.
-With the rest, an agent that has lost its book gives up one window of each resumed stream, on a day that is a gap anyway. A disk that goes back by over a second, to an earlier offset of a stream whose reader is stalled and outlives that, can still have one window billed twice.
+With the rest, an agent that has lost its book gives up one window of each resumed stream, on a day that is a gap anyway. A disk that goes back by over a second, to an earlier offset of a stream whose reader is stalled and outlives that, can still have one window billed twice (LG1).
 
 Billing only what is held, with no offsets, was the first idea. It never doubles, but loses what is in the reader's socket at every restart, even a graceful one.
 
