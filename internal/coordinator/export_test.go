@@ -110,3 +110,17 @@ func (c *Coordinator) FastCalls(tenant string) int {
 	defer some.mu.Unlock()
 	return some.active[activity{calling, by}]
 }
+
+// HasStoredRecords reports whether nothing waits for the history's disk.
+func (c *Coordinator) HasStoredRecords() bool { return c.records.Stats().Queued == 0 }
+
+// BeginSearch holds the turn at the history until the result is called.
+func (c *Coordinator) BeginSearch(by any) (end func()) { return c.recordScans.take(by) }
+
+// Searchers is how many callers have ever asked for that turn.
+func (c *Coordinator) Searchers() (n int) {
+	for range c.recordScans.callers.Range {
+		n++
+	}
+	return n
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const externalSegment = 1500
@@ -78,4 +79,19 @@ func TestAnotherLifeEndsExternalFlows(t *testing.T) {
 		t.Errorf("it has ended: %v, and got %v", e.HasEnded(), granted)
 	}
 	h.Externals.Close(s.now, e)
+}
+
+func TestADownloadFromAnExternalServerIsInItsTenantsShare(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO23", Symptom: "the tenant has received 0 bytes"}) {
+		return
+	}
+	s := newLaneNet(t, 2)
+	granted, _ := s.greedy(time.Second, s.hosts[1].Externals.Open(s.now, inferred(1), coflow.Ingress))
+	var received coflow.Bytes
+	for _, share := range s.hosts[1].usage.Shares() {
+		received += share.Received
+	}
+	if granted[0] == 0 || received < granted[0]/2 {
+		t.Errorf("the tenant has received %d bytes, of %d", received, granted[0])
+	}
 }

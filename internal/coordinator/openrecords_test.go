@@ -1,0 +1,75 @@
+package coordinator_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/coordinator"
+	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/coordinator/history"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
+)
+
+// A restored cluster cannot know what its lost disks had, so all of its past is a gap.
+func TestARestoreAfterAnEmptyStartNamesThePastAsAGap(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO21", Symptom: "yesterday passes for complete", Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	ctx, admin := patient(t), connect(t, c, "admin")
+	backup := must(client.Service(admin, apiv1.NewMembershipServiceClient).Backup(ctx, &apiv1.BackupRequest{}))(t).Backup
+	node := must(config.LoadCoordinator(config.Overrides{File: filepath.Join(c.Coordinator("c0"), config.FileName)}))(t)
+	must(0, c.Stop(0))(t)
+	must(0, os.RemoveAll(node.Paths.Data))(t)
+	must(0, c.Restart(0))(t)
+	awaitRecords(t, admin, 0)
+	coordinatortest.Eventually(t, "the history to be stored", c.Members[0].HasStoredRecords)
+	must(0, c.Stop(0))(t)
+	must(coordinator.Refound(ctx, node, backup))(t)
+	must(0, c.Restart(0))(t)
+
+	var page *apiv1.ListRecordsResponse
+	coordinatortest.Eventually(t, "an answer from the disk", func() bool {
+		page, _ = admin.Insight().ListRecords(ctx, &apiv1.ListRecordsRequest{})
+		return page != nil && !strings.Contains(page.MayLack, "cannot read")
+	})
+	if len(page.Gaps) == 0 || time.Since(page.Gaps[0].Since.AsTime()) < 24*time.Hour {
+		t.Errorf("yesterday passes for complete: the gaps are %v", page.Gaps)
+	}
+}
+
+func TestASearchThatWaitsForOtherTenantsStillReadsTheDisk(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZG10", Symptom: "after its wait it lists 0 records", Parallel: true}) {
+		return
+	}
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	job, leader := connect(t, c, "ads"), c.Members[0]
+	cancelled(t, job, "nightly")
+	awaitRecords(t, connect(t, c, "admin"), 1)
+	coordinatortest.Eventually(t, "the history to be stored", leader.HasStoredRecords)
+
+	endOthers := leader.BeginSearch("other tenants")
+	before := leader.Searchers()
+	var page *apiv1.ListRecordsResponse
+	answered := make(chan error)
+	go func() {
+		var err error
+		page, err = job.Insight().ListRecords(t.Context(), &apiv1.ListRecordsRequest{})
+		answered <- err
+	}()
+	coordinatortest.Eventually(t, "the search to wait for its turn", func() bool { return leader.Searchers() > before })
+	time.Sleep(history.GiveUpAfter + time.Second)
+	endOthers()
+	must(0, <-answered)(t)
+	if len(page.Records) != 1 {
+		t.Errorf("after its wait it lists %d records, and says %q", len(page.Records), page.MayLack)
+	}
+}
