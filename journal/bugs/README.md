@@ -980,3 +980,6 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZB2: A capped department showed no bytes, and its team was marked as capped](tools/a-departments-row-was-empty.md)
 - 2027-01-10 [ZB3: The dashboard blamed another tenant for a cap](tools/a-tile-blamed-a-tenant-for-a-cap.md)
 - 2027-01-10 [XA6, XA7: The laws of a policy file had gaps](tools/the-laws-had-gaps.md)
+- 2027-01-10 [XE1: The upgrade doubled a crowded host's uploads](counts/the-upgrade-doubled-crowded-uploads.md)
+- 2027-01-10 [XE3: A lost client's host took an upload that its server had read](counts/a-lost-client-took-its-upload.md)
+- 2027-01-10 [XE2, XE4: The upgrade dropped a download, and passed for exact](counts/the-upgrade-dropped-a-download.md)

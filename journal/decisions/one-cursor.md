@@ -57,6 +57,7 @@ It cannot do that for a download, which a release may have ended unheard. That i
   They accept a shortfall only if it is flagged, and the client's host has lost its kernel, or its disk as well as a leader. CI tells six.
 - We told 160 of those, and two failed. In both, an agent that had yet to hear of the tenants billed unclaimed bytes to no tenant, and the sum was right. Both pass now that no guess at an owner is billed.
 - We upgraded two agents from 0.4.0's own binary, in both orders, by stops and by kills, with bytes moving at each stage. Unclaimed, claimed, released and standing connections on both kinds of port were exact. `TestAnAgentGoesOnFromTheCountsOfProtocol14` keeps one such case.
+  None of those had a crowded host or a gap of over a minute, where a second reader found [XE1](../bugs/counts/the-upgrade-doubled-crowded-uploads.md) and [XE2](../bugs/counts/the-upgrade-dropped-a-download.md).
 
 ## Costs
 

@@ -146,7 +146,10 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 	}
 	if isNew {
 		defer c.takeLabel(h.Label)
-		t.Proposal, t.Upload = c.propose(h), h.Upload
+		t.Proposal = c.propose(h)
+		if h.FormerMark == 0 { // This host would repeat that watermark under another sink.
+			t.Upload = h.Upload
+		}
 		cl, err := c.begin(t, ticket)
 		if err == nil {
 			cl.putOffFlowBack(h)

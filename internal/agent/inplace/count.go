@@ -166,7 +166,7 @@ func (cl *claim) tellTotals(final bool) {
 	}
 	locked := cl.conn.service.locked
 	for side := range coflow.Side(len(cl.told)) {
-		m := host.InPlaceMark{Number: cl.Marks[side], Side: side, Peer: cl.Peer, Bytes: cl.conn.cursor.Total(cl.Span, side), Final: final}
+		m := host.InPlaceMark{Number: cl.Marks[side], Side: side, Peer: cl.Peer, Bytes: cl.conn.cursor.Total(cl.Span, side), Final: final, IsFormer: cl.isFormer()}
 		news := m.Bytes - cl.told[side].Bytes
 		if news == 0 && !final {
 			continue

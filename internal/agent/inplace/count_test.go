@@ -3,6 +3,7 @@ package inplace_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,41 +54,56 @@ func TestTheFloorNeverInflatesTheCount(t *testing.T) {
 	}
 }
 
-// The server's agent is gone for good, as after a reboot, before it has said that the last bytes were sent.
-func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
+// bothWays runs a test for an upload and for a download. The sender is the host of the socket from.
+func bothWays(t *testing.T, test func(b *testbed, cf client.Coflow, from, to *net.TCPConn, sender int)) {
 	movesLittle(t)
-	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
-	p := b.claim(b.connect(0, 1), cf)
-	b.check(p.client.SetReadBuffer(64 << 10))
-	b.check(p.server.SetWriteBuffer(200 << 10))
-	p.server.SetWriteDeadline(time.Now().Add(time.Second))
-	written, _ := p.server.Write(make([]byte, 10*coflow.MB))
-	first := must(io.ReadFull(p.client, make([]byte, written/4)))
-	time.Sleep(time.Second) // No event shows that the receiver has heard of those.
-	b.inject(fault.KillAgent, 1)
-	must(io.ReadFull(p.client, make([]byte, written-first)))
-	counted := int64(0)
-	for until := time.Now().Add(20 * time.Second); counted < int64(written) && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
-		counted = must(b.job.Get(b.ctx, cf.ID)).Service
-	}
-	if counted != int64(written) {
-		t.Errorf("the coflow counts %d bytes, and %d have been read", counted, written)
+	for sender, name := range []string{"upload", "download"} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, cluster.Options{Hosts: 2})
+			cf := b.register()
+			p := b.claim(b.connect(0, 1), cf)
+			ends := [2]*net.TCPConn{p.client, p.server}
+			test(b, cf, ends[sender], ends[1-sender], sender)
+		})
 	}
 }
 
-// The server's agent has said nothing of these bytes. The last few pass by a standing grant, and need no ask.
+func (b *testbed) awaitCount(cf client.Coflow, want coflow.Bytes) {
+	b.Helper()
+	b.eventually(fmt.Sprintf("the coflow counts just %d bytes", want), func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(want) })
+}
+
+// XE3. The sender's agent is gone for good, as when its host is lost, before it has said that the last bytes were sent.
+func TestAReceiverCountsWhatItsSenderHadWritten(t *testing.T) {
+	bothWays(t, func(b *testbed, cf client.Coflow, from, to *net.TCPConn, sender int) {
+		b.check(to.SetReadBuffer(64 << 10))
+		b.check(from.SetWriteBuffer(200 << 10))
+		from.SetWriteDeadline(time.Now().Add(time.Second))
+		written, _ := from.Write(make([]byte, 10*coflow.MB))
+		first := must(io.ReadFull(to, make([]byte, written/4)))
+		time.Sleep(time.Second) // No event shows that the receiver has heard of those.
+		b.inject(fault.KillAgent, sender)
+		must(io.ReadFull(to, make([]byte, written-first)))
+		counted := int64(0)
+		for until := time.Now().Add(20 * time.Second); counted < int64(written) && time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+			counted = must(b.job.Get(b.ctx, cf.ID)).Service
+		}
+		if counted != int64(written) {
+			b.Errorf("the coflow counts %d bytes, and %d have been read", counted, written)
+		}
+	})
+}
+
+// XE3. The sender's agent has said nothing of these bytes. The last few pass by a standing grant, and need no ask.
 func TestAReceiverCountsWhatIsWrittenAfterItsSendersLastMessage(t *testing.T) {
-	movesLittle(t)
 	const bulk, last = 200 * coflow.KB, 100
-	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf := b.register()
-	p := b.claim(b.connect(0, 1), cf)
-	b.transfer(p.server, p.client, bulk)
-	b.inject(fault.KillAgent, 1)
-	b.transfer(p.server, p.client, bulk)
-	b.transfer(p.server, p.client, last)
-	b.eventually("the coflow counts just those bytes", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service == int64(2*bulk+last) })
+	bothWays(t, func(b *testbed, cf client.Coflow, from, to *net.TCPConn, sender int) {
+		b.transfer(from, to, bulk)
+		b.inject(fault.KillAgent, sender)
+		b.transfer(from, to, bulk)
+		b.transfer(from, to, last)
+		b.awaitCount(cf, 2*bulk+last)
+	})
 }
 
 // One coflow at a time has the port, and the others move little but their probes.

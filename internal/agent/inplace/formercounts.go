@@ -6,10 +6,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/cursor"
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/host"
 )
 
 // An agent of protocol 14 had no cursor, and each host counted what it sent. This file takes over the connections that such an
-// agent has left. Their claims keep their watermarks' numbers and beginnings, so that no byte is counted twice.
+// agent has left. Their claims keep their watermarks' numbers, beginnings and sinks, so that no byte is counted twice. Where the
+// judge cannot take a download over, the server's host counts it to its end, as that agent would have.
 
 // formerCounts are what the note of such a claim has in place of a span.
 type formerCounts struct {
@@ -21,6 +23,15 @@ type formerCounts struct {
 	} `json:",omitempty"`
 	SenderBills bool `json:",omitempty"` // The claim is a standing one, and each host bills only what it sends.
 	LacksOrigin bool `json:",omitempty"` // Only the server's host knows where the inbound watermark begins, and its number.
+	JudgeCounts bool `json:",omitempty"` // The server's host has heard that the judge's cursor counts the download.
+}
+
+// isFormer reports whether such an agent has begun the claim's count.
+func (cl *claim) isFormer() bool { return cl.Mark != 0 }
+
+// takesOverDownload reports whether this host's cursor counts a download that such an agent has begun.
+func (cl *claim) takesOverDownload() bool {
+	return cl.isFormer() && (cl.LacksOrigin || cl.Marks[coflow.Ingress] != 0)
 }
 
 // convertFormerCounts gives a restored claim its span, if it should have one and has none.
@@ -53,7 +64,7 @@ func (cl *claim) convertFormerCounts(closed bool) {
 			end[coflow.Ingress] = in.Ruler.origin().Plus(*in.Next)
 		}
 		c.endFormerSpansBy(in.Ruler.origin())
-	} else if closed { // Its end is not known either, so what the server's host has counted must stand.
+	} else if closed { // Its end is not known either, so the server's host counts the download.
 		span.From[coflow.Ingress] = c.Origin()[coflow.Ingress].Plus(-coflow.Bytes(1 << 40))
 		end[coflow.Ingress] = span.From[coflow.Ingress]
 	}
@@ -86,6 +97,29 @@ func (cl *claim) learnFormerOrigin(h header) {
 	cl.Marks[coflow.Ingress] = cmp.Or(h.FormerMark, locked.Core().Counts.NewNumber(locked.Now(), cl.ticket))
 	cl.LacksOrigin, cl.countsAgain, cl.told[coflow.Ingress].Bytes = false, true, 0
 	_ = cl.save()
+}
+
+// learnFormerJudge follows the header of an inbound flow on the server's host. That agent's note had nothing about the upload.
+func (cl *claim) learnFormerJudge(h header) {
+	if !cl.Ours && cl.isFormer() && h.Upload.Mark != 0 && cl.Upload.Mark == 0 {
+		cl.Upload, cl.JudgeCounts = h.Upload, h.TakesOver
+		_ = cl.save()
+	}
+}
+
+// countFormerDownload follows a claim's end on the server's host. A judge that has closed the claim under such an agent knows neither
+// end of its download. On a listed port it has billed whatever it has not counted.
+func (cl *claim) countFormerDownload() {
+	c, locked := cl.conn, cl.conn.service.locked
+	if cl.Ours || !cl.isFormer() || cl.JudgeCounts || c.service.node.InPlace.UnclaimedPorts.Contains(c.Local.Port()) {
+		return
+	}
+	st := c.State()
+	if sent := min(cl.sentOffset(clamp.Earlier(st.Sent, st.Written), st), cl.Size); sent > 0 {
+		cl.told[coflow.Egress] = host.InPlaceMark{Number: cl.Mark, Side: coflow.Egress, Peer: cl.Peer, Bytes: sent, Final: true, IsFormer: true}
+		locked.Core().Counts.MayBeUnnamed(locked.Now(), cl.ticket)
+		locked.Core().Counts.MovedInPlace(locked.Now(), cl.ticket, cl.told[coflow.Egress], 0)
+	}
 }
 
 // settleFormerBill takes the connection's own bytes from its first on, and returns those that are left for its payer.

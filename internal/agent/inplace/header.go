@@ -24,6 +24,7 @@ type headerText struct {
 	Asks bool `json:",omitempty"` // The flow is only a question. See cutshort.go.
 
 	FormerMark coflow.FlowID `json:",omitempty"` // See formerCounts.
+	TakesOver  bool          `json:",omitempty"` // See takesOverDownload.
 }
 
 // An ending is what a receiver must know before it confirms a flow. A sender that has news of it opens another flow.

@@ -24,6 +24,8 @@ type lastCount struct {
 	To     coflow.Host
 	Bytes  coflow.Bytes
 	Final  bool `json:",omitempty"`
+	// IsUpload is false for the bytes that an agent of protocol 14 has counted. See host.InPlaceMark.IsFormer.
+	IsUpload bool `json:",omitempty"`
 }
 
 // A countNote is a note that has outlived its claim.
@@ -44,8 +46,8 @@ func (cl *claim) leaveLastCounts() bool {
 		Slot       uint32
 		LastCounts [2]lastCount
 	}{cl.Ticket, noSlot, [2]lastCount{
-		coflow.Egress:  {out.Number, cl.Peer, out.Bytes, out.Final},
-		coflow.Ingress: {in.Number, s.node.Self.Number, in.Bytes, in.Final},
+		coflow.Egress:  {out.Number, cl.Peer, out.Bytes, out.Final, !out.IsFormer},
+		coflow.Ingress: {in.Number, s.node.Self.Number, in.Bytes, in.Final, false},
 	}})
 	if s.kernel.SetNote(cl.noteKey, text) != nil {
 		return false
@@ -58,7 +60,7 @@ func (s *Service) restoreLastCounts(key uint32, saved savedClaim) {
 	if ticket, err := saved.read(trust.ReadTicket); err == nil {
 		s.locked.Core().Counts.MayBeUnnamed(s.locked.Now(), ticket)
 		for side, m := range saved.LastCounts {
-			mark := host.InPlaceMark{Number: m.Number, Side: coflow.Side(side), Peer: m.To, Bytes: m.Bytes, Final: m.Final}
+			mark := host.InPlaceMark{Number: m.Number, Side: coflow.Side(side), Peer: m.To, Bytes: m.Bytes, Final: m.Final, IsFormer: !m.IsUpload}
 			s.locked.Core().Counts.MovedInPlace(s.locked.Now(), ticket, mark, 0)
 		}
 	}

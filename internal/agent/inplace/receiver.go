@@ -89,6 +89,7 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		mustSave = cl.isJudged()
 	}
 	cl.learnFormerOrigin(h)
+	cl.learnFormerJudge(h)
 	if !cl.settleSpan(h.Proposal) && mustSave {
 		_ = cl.save() // Replacing a note fails only if the kernel has no memory left.
 	}

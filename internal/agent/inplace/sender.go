@@ -187,7 +187,7 @@ func (s *sender) open(st clamp.State) {
 	if cl.Ours || !cl.isJudged() { // A judge takes no flow of a claim that it does not know.
 		h.membership = cl.membership
 	}
-	h.ending, h.FormerMark = s.ending(st), cl.Mark
+	h.ending, h.FormerMark, h.TakesOver = s.ending(st), cl.Mark, cl.takesOverDownload()
 	if !s.isNew {
 		h.From = s.sent(st)
 	}

@@ -33,7 +33,7 @@ func (cl *claim) standIn(isLast bool) {
 	}
 	if cl.Upload.Mark != 0 && (arrived > cl.repeated || isLast && arrived > 0) {
 		cl.repeated = arrived
-		mark := host.InPlaceMark{Number: cl.Upload.Mark, Peer: cl.Peer, Bytes: arrived, Final: isLast, StandsIn: true}
+		mark := host.InPlaceMark{Number: cl.Upload.Mark, Peer: cl.Peer, Bytes: arrived, Final: isLast, StandsIn: true, IsFormer: cl.isFormer()}
 		locked.Core().Counts.MovedInPlace(locked.Now(), cl.ticket, mark, 0)
 	}
 }

@@ -244,6 +244,33 @@ func TestASumStandsInForTheMarksOfConnectionsInPlace(t *testing.T) {
 	}
 }
 
+// XE1. An agent of protocol 14 has told what it had received in place as a part of its host's sum.
+func TestAnUploadThatBeganUnderProtocol14IsNotAddedToItsReceiversSum(t *testing.T) {
+	for _, standsIn := range []bool{false, true} {
+		c := newCrowd(t, 0)
+		c.run(20 * ms)
+		sender, receiver := c.hosts[0], c.hosts[1]
+		var numbers [crowdFlows]coflow.FlowID
+		for i := range numbers {
+			numbers[i] = sender.Counts.NewNumber(c.now, ticket)
+			receiver.Counts.MovedInPlace(c.now, ticket, InPlaceMark{Number: numbers[i], Side: coflow.Ingress, Bytes: crowdBytes}, crowdBytes)
+		}
+		c.wantRounds(1)
+		for round := coflow.Bytes(2); round <= 3; round++ {
+			for _, number := range numbers {
+				mark := InPlaceMark{Number: number, Side: coflow.Egress, Bytes: round * crowdBytes, StandsIn: standsIn, IsFormer: true}
+				if standsIn {
+					receiver.Counts.MovedInPlace(c.now, ticket, mark, 0)
+				} else {
+					mark.Peer = 1
+					sender.Counts.MovedInPlace(c.now, ticket, mark, crowdBytes)
+				}
+			}
+			c.wantRounds(round)
+		}
+	}
+}
+
 func TestTunnelsToAnUnheardExitCountByTheirCrowdedEntrancesSum(t *testing.T) {
 	c := newCrowd(t, coflow.FirstTunnelFlow)
 	c.write()

@@ -129,21 +129,31 @@ type InPlaceMark struct {
 	Final  bool
 	// StandsIn says that the Peer has sent the bytes, and may lose its record of them. Final then only has the watermark told.
 	StandsIn bool
+	// IsFormer says that an agent of protocol 14 has numbered the watermark. The log may have its bytes in their receiver's sum,
+	// so it stays in that sink. No later sum has them, so it is never withheld.
+	IsFormer bool
 }
 
 // MovedInPlace raises such a watermark. The last n of its bytes have never been named before.
 func (k *Keeper) MovedInPlace(c *Coflow, news InPlaceMark, n coflow.Bytes) {
 	c.inPlace = true
-	sink, sum := wire.HostSink(k.host), &c.ofHost
-	if news.Side == coflow.Egress {
-		sink, sum = wire.UploadSink(k.host), &c.uploaded
-	}
+	sender, receiver := k.host, news.Peer
 	if news.StandsIn {
-		sink = wire.UploadSink(news.Peer)
+		sender, receiver = receiver, sender
 	}
-	sum.bytes += n
+	var sink wire.Sink
+	switch {
+	case news.Side == coflow.Ingress:
+		sink = wire.HostSink(k.host)
+		c.ofHost.bytes += n
+	case news.IsFormer:
+		sink = wire.HostSink(receiver)
+	default:
+		sink = wire.UploadSink(sender)
+		c.uploaded.bytes += n
+	}
 	m := k.markOf(c, coflow.FlowKey{Coflow: c.id, Flow: news.Number})
-	m.pressing = m.pressing || news.StandsIn && news.Final
+	m.pressing = m.pressing || news.StandsIn && news.Final || news.IsFormer && news.Side == coflow.Egress
 	k.mayWait(m, news.Peer, news.Side)
 	k.mergeMark(m, wire.Watermark{Bytes: news.Bytes, Sink: sink, Final: news.Final && !news.StandsIn})
 }
