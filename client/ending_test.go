@@ -4,8 +4,11 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // libraryConn returns an idle connection of HTTP/2 that no agent watches, and tells how its server's stream has ended.
@@ -60,5 +63,25 @@ func TestAWriteThatALibraryBeginsAsItsJobReturnsBreaksNothing(t *testing.T) {
 		if err != nil || read != nil {
 			t.Fatalf("in round %d the block gave %v, and the server read to %v", round, err, read)
 		}
+	}
+}
+
+// gRPC puts several window updates into one write, and may do so after its last read.
+func TestABatchOfWindowUpdatesIsNoRequest(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZE9", Symptom: "with a request unanswered"}) {
+		return
+	}
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	conn, end := libraryConn(t, server)
+	const windowUpdate = "\x00\x00\x04\x08\x00" + "\x00\x00\x00\x00" + "\x00\x01\x00\x00" // 64 KB more for the whole connection
+	if _, err := io.WriteString(conn, strings.Repeat(windowUpdate, 12)); err != nil {
+		t.Fatal(err)
+	}
+	if err, read := conn.Close(), <-end; err != nil || read != nil {
+		t.Errorf("closing it gave %v, and the server read to %v", err, read)
 	}
 }

@@ -15,7 +15,11 @@ import (
 
 // awaitPledges has a member's port refuse the others until they have pledged. The caller has killed it, or cut it off.
 func (w *world) awaitPledges(absent *raftsim.Member) {
-	for end := w.now + consensus.PledgeAfterRefusals + 2*time.Second; w.now < end; w.wait(consensus.ElectionTimeout) {
+	w.refuseFor(consensus.PledgeAfterRefusals+2*time.Second, absent)
+}
+
+func (w *world) refuseFor(span time.Duration, absent *raftsim.Member) {
+	for end := w.now + span; w.now < end; w.wait(consensus.ElectionTimeout) {
 		for _, m := range w.Members {
 			m.Do(func(node *consensus.Node, now coflow.Time) { node.Refused(now, absent.Member) })
 		}
@@ -336,4 +340,28 @@ func TestRandomFaultsCatchAHolderThatMissesWithdrawals(t *testing.T) {
 		}
 	}
 	t.Error("no schedule caught it")
+}
+
+// The first leader has 25 s of the dead member's absence, and the second 22.
+func TestAChangeOfLeaderPutsNoPledgeOff(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZC8", Symptom: "the two have not pledged"}) {
+		return
+	}
+	err := play(3, 0, func(w *world) {
+		members := w.byRole()
+		members[2].Kill()
+		w.refuseFor(consensus.PledgeAfterRefusals-5*time.Second, members[2])
+		w.leave(members[0])
+		members[0].Start()
+		w.put()
+		w.refuseFor(consensus.PledgeAfterRefusals-8*time.Second, members[2])
+		members[1].Kill()
+		members[1].Start()
+		if !w.commits(2 * time.Second) {
+			w.failf("the two have not pledged")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

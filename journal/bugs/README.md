@@ -307,6 +307,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZK5: A connection that was accepted late escaped for good](in-place/a-late-accept-escaped-for-good.md)
 - 2027-01-10 [ZK7: Closed connections filled the kernel's table](in-place/closed-connections-filled-the-table.md)
 - 2027-01-10 [ZK2: Closed connections filled a tenant's limit](in-place/closed-connections-filled-the-limit.md)
+- 2027-01-10 [Connections that a listed machine opens pass the cap (ZW2, open)](in-place/a-listed-machines-connections-pass-the-cap.md)
+- 2027-01-10 [A firewall stops the agent from undoing TCP's back-off (ZD3, open)](in-place/a-firewall-keeps-the-back-off.md)
+- 2027-01-10 [Keep-alive is put off after the other host dies (ZK16, open)](in-place/keep-alive-is-put-off.md)
+- 2027-01-10 [Pools' claims pass a full port (ZG4, open)](in-place/pools-claims-pass-a-full-port.md)
 
 ## Clients and commands
 
@@ -486,6 +490,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A write that had just begun failed a Go block](clients/a-write-that-had-just-begun-failed-a-block.md)
 - 2027-01-10 [A queued registration with no name was orphaned (ZC14)](clients/a-nameless-registration-was-orphaned.md)
 - 2027-01-10 [A caller that was refused still held a shared coflow (YR1)](clients/a-refused-caller-held-a-shared-coflow.md)
+- 2027-01-10 [A whole gRPC download fails its Go block (ZE9, open)](clients/window-updates-look-like-a-request.md)
+- 2027-01-10 [Under a shared name, a sound block fails for another's doubt (ZE7, open)](clients/a-shared-name-fails-a-sound-block.md)
 
 ## Streams and files
 
@@ -617,6 +623,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [OU4: Slow handshakes leave the cluster with no leader](log/slow-handshakes-leave-no-leader.md)
 - 2027-01-10 [Seals freed no slot that a restarted home had inherited (ZC9)](log/a-restart-kept-sealed-slots-taken.md)
 - 2027-01-10 [A reboot lost a provisional coflow (K201)](log/a-reboot-lost-a-provisional-coflow.md)
+- 2027-01-10 [Each new leader begins the wait for a pledge again (ZC8, open)](log/a-new-leader-puts-the-pledge-off.md)
 
 ## Identity and security
 
@@ -770,6 +777,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-09 [Coflows stall on crowded cores (V2)](scheduling/coflows-stall-on-crowded-cores.md)
 - 2027-01-09 [A starved flow waits just over 10 s (RG6, open)](scheduling/a-starved-flow-waits-just-over-10-s.md)
 - 2027-01-10 [New flows stopped a slow path's clock (RY2, open)](scheduling/new-flows-stopped-a-slow-paths-clock.md)
+- 2027-01-10 [With no lease, minimums shrink although they fit (ZD2, open)](scheduling/minimums-shrink-at-the-floor.md)
+- 2027-01-10 [A department's cap eats a team's minimum (ZW16, open)](scheduling/a-departments-cap-eats-a-minimum.md)
+- 2027-01-10 [A minimum is missed when tenants read from a store (ZW21, open)](scheduling/a-minimum-is-missed-at-a-store.md)
 
 ## Counts and endings of coflows
 

@@ -1,6 +1,7 @@
 package homes_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -44,5 +45,30 @@ func TestAMasterWithNoQuotaGetsATicketInAnOutage(t *testing.T) {
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	if got := b.post("/v1/register", atOnce); got.Ticket == "" {
 		t.Errorf("the stage must wait: %+v", got)
+	}
+}
+
+// Dask repeats a shuffle's registration under one name until it is answered.
+func TestANameThatFoundTheSlotsFullGetsOneThatIsFreed(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "XB5", Symptom: "the shuffle must wait", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	register := func(n, tries int) (got answer) {
+		for ; got.Ticket == "" && tries > 0; tries-- {
+			got = b.post("/v1/register", map[string]any{"name": fmt.Sprint("shuffle-", n), "provisional": true})
+		}
+		return got
+	}
+	var running []client.ID
+	for got := register(0, 3); got.Ticket != ""; got = register(len(running), 3) { // A slow disk can outlast one call.
+		running = append(running, got.ID)
+	}
+	for _, id := range running {
+		b.sealInVain(id)
+	}
+	if got := register(len(running), 1); got.Ticket == "" {
+		t.Errorf("the shuffle must wait, though %d slots were freed: %+v", len(running), got)
 	}
 }

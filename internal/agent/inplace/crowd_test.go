@@ -195,3 +195,28 @@ func giveACrowdTheFloor(t *testing.T) {
 	got := total() - before
 	b.expectFloor(capacity*floorOfPort, coflow.Bytes(got), since(began))
 }
+
+// The port is the same. The other two hosts have each had a claim accepted before it filled, so their pools answer early.
+func TestAPortRefusesAPoolsCoflowsThatItCannotKeepMoving(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZG4", Symptom: "has passed the full port", Parallel: true}) {
+		return
+	}
+	b := newTestbedOn(t, netns.Config{MTU: 9000, Congestion: "cubic"}, cluster.Options{Hosts: 4, Edit: func(c *config.Cluster) {
+		c.Hosts[0].Capacity = config.Rate(coflow.Mbps)
+	}})
+	pools := map[int]claimPool{2: b.openPoolOn(2), 3: b.openPoolOn(3)}
+	for host, pool := range pools {
+		pool.order(tunnel.OpClaim, b.connect(host, 0), b.register())
+	}
+	b.startCrowd(20, 1, 0)
+	late := b.connect(1, 0)
+	b.eventually("a claim is refused for the crowd", func() bool {
+		err := b.caller(1).Claim(b.ctx, late.claimFor(b.register()))
+		return err != nil && strings.Contains(err.Error(), "cannot keep more coflows moving")
+	})
+	for host, pool := range pools {
+		if pool.give(tunnel.OpClaim, b.connect(host, 0), b.register()).Kind != tunnel.Broken {
+			t.Errorf("a claim of host %d has passed the full port", host)
+		}
+	}
+}

@@ -119,3 +119,22 @@ func TestATenantsHandshakesKeepToTheirShare(t *testing.T) {
 		t.Errorf("%d connections were opened in %v", len(pairs), took)
 	}
 }
+
+func TestAHostThatDropsICMPDoesNotBackOffInACut(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZD3", Symptom: "it would resume", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	p := b.claim(b.connect(0, 1), b.register())
+	const firewall = "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in "
+	b.run(0, "nft", firewall+"ip protocol icmp drop")
+	b.run(1, "nft", firewall+"tcp dport 8080 drop")
+	must(p.client.Write([]byte("lost")))
+	b.eventually("TCP has timed out four times", func() bool {
+		info := infoOf(p.client)
+		return max(info.Retransmits, info.Backoff) >= 4
+	})
+	if wait := time.Duration(infoOf(p.client).Rto) * time.Microsecond; wait > time.Second {
+		t.Errorf("it would resume up to %v after a repair", wait)
+	}
+}

@@ -173,3 +173,28 @@ func TestABlockTakesNoTunnelToAServerThatHasAcceptedItLate(t *testing.T) {
 		}
 	})
 }
+
+// Any segment in the dead peer's name starts the timer of a keep-alive again. The first late one comes after half a minute.
+func TestNothingPutsAKeepAliveOffLongAfterItsPeersDeath(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZK16", Symptom: "its keep-alive began again", Parallel: true}) {
+		return
+	}
+	waitsAMinute(t)
+	b := newLossySwitch(t, intercepting(2))
+	pairs := map[string]pair{"claimed": b.claim(b.connect(0, 1), b.register()), "unclaimed": b.connect(0, 1)}
+	for _, p := range pairs {
+		b.check(p.client.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Hour}))
+		b.transfer(p.server, p.client, 1000)
+	}
+	time.Sleep(time.Second) // The connections come to rest.
+	b.drop(1, "meta l4proto tcp")
+	b.inject(fault.KillAgent, 1)
+	for died := time.Now(); time.Since(died) < 150*time.Second; time.Sleep(200 * time.Millisecond) {
+		for way, p := range pairs {
+			dead, info := time.Since(died), tcpInfo(p.client)
+			if late := dead - time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond; late > 15*time.Second {
+				t.Fatalf("%s: its keep-alive began again %v after the death", way, late)
+			}
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // callAgent makes one of the calls that an agent passes on to the coordinators, as the Python package does.
@@ -117,5 +118,27 @@ func TestABlocksWordSpeaksForNoOtherCaller(t *testing.T) {
 	cf, err := b.job.SealAndWait(b.ctx, shared.ID, client.Seal{Tunnels: true, Caller: other, Received: true, AcceptBroken: true})
 	if err = errors.Join(err, <-ended); err != nil || cf.State != client.Complete {
 		t.Errorf("the coflow is %v (%s, %v)", cf.State, cf.Reason, err)
+	}
+}
+
+func TestABlockWhoseBytesWereReadSucceedsBesideOneThatAcceptsBrokenConnections(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZE7", Symptom: "the sound block has failed: .*unverified", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	target, other := b.listen(allowedPort), client.NewCaller()
+	shared := must(b.job.Register(b.ctx, client.Registration{Name: "shared", Entrances: []string{"h0"}, Caller: other}))
+	_, err := b.job.Coflow(b.ctx, "shared", func(s *client.Scope) error {
+		near := must(s.Connect("h1", allowedPort))
+		must(near.Write([]byte("an upload")))
+		b.check(near.CloseWrite())
+		far := b.own(must(target.Accept()))
+		must(io.ReadAll(far))
+		b.check(far.Close())
+		_, err := b.job.Seal(b.ctx, shared.ID, client.Seal{Tunnels: true, Caller: other, AcceptBroken: true})
+		return err
+	})
+	if err != nil {
+		t.Errorf("the sound block has failed: %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/workload"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -158,5 +159,24 @@ func TestThePredictionObeysACap(t *testing.T) {
 		if row.Fair.Mean > 500 || row.Enforced.Mean < 3500 || row.Enforced.Mean > 4500 {
 			t.Errorf("under a cap of %v, it takes %v ms unaided and %v ms enforced", limit, row.Fair.Mean, row.Enforced.Mean)
 		}
+	}
+}
+
+// Each of the three begins as the one before it has ended. Under the cap each would take 4 s.
+func TestShufflesThatRanInTurnArePredictedInTurn(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO7", Symptom: "want about 4000"}) {
+		return
+	}
+	w := &workload.Workload{Hosts: 2, Link: 100 * coflow.Mbps, Tenants: []workload.Tenant{{Name: "etl", Weight: 1}}}
+	for turn := range time.Duration(3) {
+		w.Coflows = append(w.Coflows, workload.Coflow{At: turn * 450 * time.Millisecond, Flows: []workload.Flow{{Src: 0, Dst: 1, Bytes: 5 * coflow.MB}}})
+	}
+	status, record := observe(w)
+	for _, c := range record.Coflows {
+		c.EndedAt = c.RegisteredAt + int64(440*time.Millisecond)
+	}
+	status.Tenants[0].Cap = &apiv1.PortRate{Part: 0.1}
+	if got := must(must(New(status, record)).Play(t.Context(), 1)).All.Enforced.Mean; got < 3500 || got > 4500 {
+		t.Errorf("each takes %v ms enforced, want about 4000", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const giant = 100 * coflow.GB
@@ -214,5 +215,42 @@ func TestUrgencyReordersOnlyItsTenantsLargeCoflows(t *testing.T) {
 			t.Fatalf("%s is not next", want)
 		}
 		b.SetWaiting(flows[want], NeedGrant, false)
+	}
+}
+
+// The minimum and the slice make 44% of the port, and the floor is 50%.
+func TestAMinimumThatFitsTheFloorIsKept(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZD2", Symptom: "is promised 0.24"}) {
+		return
+	}
+	b := newBench(fullPort, true).withTenants(coflow.TenantEntry{Name: "a", Weight: 1, Bounds: atLeast(0.24)}, coflow.TenantEntry{Name: "b", Weight: 99})
+	terms, settings := b.terms, coflow.DefaultSettings()
+	settings.Slice = 0.2
+	terms.Rules = policy.New(settings)
+	b.SetTerms(b.now, terms)
+	job := b.add(0, 1, giant)
+	for range 8 {
+		b.add(1, 99, 0)
+	}
+	b.run(time.Minute, b.replaceAt(coflow.GB, job))
+	if got := b.part(job, b.now); got < 0.24*59/60 {
+		t.Errorf("it has %.3f of the port, and is promised 0.24", got)
+	}
+}
+
+func TestATeamKeepsItsMinimumUnderItsDepartmentsCap(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZW16", Symptom: "is promised 0.25"}) {
+		return
+	}
+	tenants := []coflow.TenantEntry{{Name: "x", Weight: 1, Bounds: atMost(0.3)}, {Name: "x/light", Weight: 1, Bounds: atLeast(0.25)}, {Name: "x/heavy", Weight: 19}}
+	if coflow.DefaultSettings().CheckBounds(tenants, fullPort) != nil {
+		return // A policy that is refused promises nothing.
+	}
+	b := newBench(fullPort, false).withTenants(tenants...)
+	job := b.add(1, 0.05, giant)
+	b.add(2, 0.95, giant)
+	b.pass(time.Minute)
+	if got := b.part(job, b.now); got < 0.25*59/60 {
+		t.Errorf("it has %.3f of the port, and is promised 0.25", got)
 	}
 }

@@ -13,4 +13,4 @@
 ## Still open
 
 - **XB2.** With adaptive execution, Spark runs a DataFrame's early shuffles before the RDD exists in which the plugin finds the session's tenant. The driver's tenant pays for those.
-- **XB5,** which 0.4.0 has too. An agent gives a provisional ticket only to a name that it has never seen. So a shuffle that once finds the slots full waits for the outage's end, even if one is freed.
+- **XB5,** which 0.4.0 has too. An agent gives a provisional ticket only to a name that it has never seen. So a shuffle that once finds the slots full waits for the outage's end, even if one is freed. `TestANameThatFoundTheSlotsFullGetsOneThatIsFreed` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Test.** `TestThePredictionObeysACap`.
 
-**Cost.** The replay keeps the observed arrivals, so shuffles that ran in turn overlap under a cap. The tester's three are now predicted at 10.3 s, against the real 4.0 s.
+**Cost.** The replay keeps the observed arrivals, so shuffles that ran in turn overlap under a cap. The tester's three are now predicted at 10.3 s, against the real 4.0 s. `TestShufflesThatRanInTurnArePredictedInTurn` shows that, and is expected to fail. No test shows the missing urgencies.
