@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cilium/ebpf"
 
@@ -147,8 +148,14 @@ func TestTheServersHostLeavesADownloadOfProtocol14ToAJudgeThatHasTakenItOver(t *
 	b.exchange(p, size)
 	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
 	b.transfer(p.server, p.client, size)
+	restartLeader := b.inject(fault.KillLeader, 0) // It would ignore any watermark that follows the judge's final one.
 	restartServers()
 	b.expectNothingLeft()
+	restartClients = b.inject(fault.KillAgent, 0)
+	restartLeader()
+	time.Sleep(3 * time.Second) // No event shows that the server's host has had nothing to tell.
+	restartClients()
+	b.check(b.AwaitLeases(b.ctx))
 	b.complete(cf)
 	b.expectBills(map[string]coflow.Bytes{cluster.DefaultTenant: 4 * size})
 }
