@@ -783,6 +783,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Counts and endings of coflows
 
+- 2027-01-10 [XJ1 to XJ5: Late counts and failovers in the history (open)](counts/late-counts-and-failovers.md)
 - 2027-01-10 [A late report was billed twice](counts/a-late-report-was-billed-twice.md) (ZC1)
 - 2027-01-10 [A stream that resumed was billed twice](counts/a-resumed-stream-was-billed-twice.md) (ZC13)
 - 2027-01-10 [A removed tenant's last bytes were lost](counts/a-removed-tenants-last-bytes-were-lost.md) (ZC12, ZO20, ZO26)

@@ -44,7 +44,7 @@ The first version passed its scripts, and a tester then [broke it in eight ways]
 
 We also weighed making every doubt unverify the word alone. An agent that loses its notes raises a doubt while the job's bytes arrive whole, so sound jobs would fail. Only a word that a host has shown to be false is held to that.
 
-A false word is still believed if both ends are unheard and unnamed, if the break is under 0.4 s old, or if the reader's host reboots before the seal and its peer in place can only doubt.
+XA11 stays open: a false word is still believed if both ends are unheard and unnamed, if the break is under 0.4 s old, or if the reader's host reboots before the seal and its peer in place can only doubt.
 
 ## What it costs
 
@@ -69,4 +69,4 @@ A false word is still believed if both ends are unheard and unnamed, if the brea
 | The lab's audit, and its `TestTheWordWaitsForNoHost` | The word alone may wait while a host is silent, and end unverified after a minute of that. Both words are held to the old rule. |
 
 A second reader found all of these outdated by the new rule, and four of their replacements weaker. Three are mended: the frozen agent's flow must again get its error unaided, the coflow at the floor must stay active after its dead host is removed, and the coflow of the silent host moves beyond the hour.
-The audit stays looser than the rule. Its record does not name entrances, so any host's silence, or a cut path, excuses the wait of the word alone.
+The audit stays looser than the rule. Its record does not name entrances, so any host's silence, or a cut path, excuses the wait of the word alone. And a run that is shorter than the hour, with an agent dead for good, cannot show that an unsealed coflow ends.

@@ -73,6 +73,7 @@ func TestTheWordWaitsForTheBytesOfAConnectionThatWasReset(t *testing.T) {
 	p := b.claim(b.connect(0, 1), cf)
 	must(p.client.Write(make([]byte, 100)))
 	must(io.ReadFull(p.server, make([]byte, 1)))
+	b.eventually("the leader hears of the connection", func() bool { return must(b.job.Get(b.ctx, cf.ID)).Service > 0 })
 	b.check(p.client.SetLinger(0))
 	b.check(p.client.Close())
 	ctx, cancel := context.WithTimeout(b.ctx, 9*time.Second)

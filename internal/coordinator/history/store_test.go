@@ -117,6 +117,11 @@ func (w *world) list(s *Store, q Query, limit int) (all Page) {
 	for {
 		page := s.Search(w.Context(), q, all.Next, limit, w.scribe.Unwritten())
 		page.Records = append(all.Records, page.Records...)
+		for _, g := range all.Gaps { // Only the page that reads a segment learns that it cannot.
+			if !slices.Contains(page.Gaps, g) {
+				page.Gaps = append(page.Gaps, g)
+			}
+		}
 		all = page
 		if page.Next == (Place{}) {
 			return all
