@@ -303,6 +303,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZK10: Short waits added up to a time-out](in-place/short-waits-added-up-to-a-time-out.md)
 - 2027-01-10 [ZW11: An entry of IPv6 held IPv4](in-place/an-entry-of-ipv6-held-ipv4.md)
 - 2027-01-10 [YR4, ZK15: External connections' first windows passed the cap](in-place/first-windows-passed-the-cap.md)
+- 2027-01-10 [XD4: Accepted connections and Fast Open pass the cap](in-place/accepted-connections-and-fast-open-pass-the-cap.md)
+- 2027-01-10 [XD3: Refused external connections spent the floor](in-place/refused-connections-spent-the-floor.md)
+- 2027-01-10 [XD2: External connections that opened together passed the cap](in-place/connections-that-opened-together-passed-the-cap.md)
 - 2027-01-10 [ZK4, ZR6: A cancel reset released connections](in-place/a-cancel-reset-released-connections.md)
 - 2027-01-10 [ZK5: A connection that was accepted late escaped for good](in-place/a-late-accept-escaped-for-good.md)
 - 2027-01-10 [ZK7: Closed connections filled the kernel's table](in-place/closed-connections-filled-the-table.md)
@@ -906,6 +909,8 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZW4: A coordinator's callers were external](counts/a-coordinators-callers-were-external.md)
 - 2027-01-10 [ZW20: A rerouted connection went unbilled](counts/a-rerouted-connection-went-unbilled.md)
 - 2027-01-10 [YR2: The bytes in a SYN to an external server were not billed](counts/the-bytes-in-a-syn-were-not-billed.md)
+- 2027-01-10 [XD5: A translated connection's FIN was billed as a byte](counts/a-translated-connections-fin-was-billed.md)
+- 2027-01-10 [XD1: A store on a host's second address was neither held nor billed](counts/a-store-on-a-hosts-second-address-was-free.md)
 - 2027-01-10 [ZK3, ZO25, ZW12: A guess at an owner was billed](counts/a-guess-at-an-owner-was-billed.md)
 - 2027-01-10 [ZW5: A removed cgroup lost its tenant](counts/a-removed-cgroup-lost-its-tenant.md)
 - 2027-01-10 [ZO2, ZW6: A user with two spellings had either tenant](counts/a-user-had-two-spellings.md)

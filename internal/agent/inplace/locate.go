@@ -153,7 +153,8 @@ func (s *Service) locateHosts(ctx context.Context) {
 			} else if i < len(entries) {
 				own = append(own, address.Unmap())
 			}
-			if port != 0 && (i >= len(entries) || s.node.InPlace.UnclaimedPorts.Contains(uint16(port))) { // No coordinator is external.
+			// No connection with a coordinator is external, nor any that this host's agent accepts.
+			if port != 0 && (i >= len(entries) || entries[i].Host == s.node.Self.Number || s.node.InPlace.UnclaimedPorts.Contains(uint16(port))) {
 				exempt = append(exempt, netip.AddrPortFrom(address.Unmap(), uint16(port)))
 			}
 		}

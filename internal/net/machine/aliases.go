@@ -1,6 +1,6 @@
 package machine
 
-// A host's aliases are its further IP addresses. No agent takes a connection with one for external.
+// A host's aliases are its further IP addresses. A server's agent knows by them that the client's bills a connection.
 
 import (
 	"net/netip"

@@ -17,4 +17,6 @@
 
 **Cost.** A new field in the hello, the directory and the stored host, which is empty on a host with one address. Bytes between two new addresses are billed twice until the others have heard of them, which takes about 5 s and a leader.
 
-**Test.** `TestAHostsSecondAddressIsNotExternal` in `internal/agent/inplace/external`.
+This first fix left out too much: see [XD1](a-store-on-a-hosts-second-address-was-free.md).
+
+**Test.** `TestAStoreOnAHostsSecondAddressIsHeldAndBilledOnce` in `internal/agent/inplace/external`.

@@ -2,6 +2,7 @@ package external_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -103,6 +105,21 @@ func TestTheBytesInASYNAreBilled(t *testing.T) {
 		t.Fatal("no SYN had bytes")
 	}
 	b.expectUsage(cluster.DefaultTenant)
+}
+
+// XD5. The ingress program never finds such a connection's socket, and so never sees its FIN.
+func TestATranslatedConnectionsFINIsNoByte(t *testing.T) {
+	testenv.Need(t, "nft")
+	b := newTestbed(t, setup{})
+	b.run(0, "nft", fmt.Sprintf(`add table ip t; add chain ip t out { type nat hook postrouting priority 100; }
+		add rule ip t out tcp dport %d snat to %v:1000-1999`, storePort, b.network.Addr(0)))
+	listener, dial := b.replaceStore()
+	const request, answer = 8, 12 // So small a bill has no allowance.
+	for range 20 {
+		b.exchange(listener, dial, request, answer)
+		b.moved.Add(request + answer)
+	}
+	b.expectUsage("etl")
 }
 
 func second(_ int, err error) error { return err }

@@ -1,3 +1,8 @@
 package external
 
 const ReleasedLayout = releasedLayout
+
+type (
+	SharedTerms   = bpfTerms
+	SharedAccount = bpfAccount
+)

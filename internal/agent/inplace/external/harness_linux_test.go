@@ -71,6 +71,7 @@ type testbed struct {
 	network      *netns.Network
 	store        *httptest.Server
 	storeAddress netip.AddrPort
+	atStore      place
 	moved        atomic.Int64 // by all clients' sockets, both ways
 }
 
@@ -87,9 +88,9 @@ func newTestbed(t testing.TB, s setup) *testbed {
 	b := &testbed{TB: t, ctx: ctx, capacity: max(s.capacity, 80*coflow.Mbps), network: must(netns.New(s.links))}
 	t.Cleanup(func() { b.network.Close() })
 	b.storeAddress = netip.AddrPortFrom(b.network.Addr(storeHost), storePort)
-	atStore := b.on(storeHost)
+	b.atStore = b.on(storeHost)
 	if s.roundTrip > 0 {
-		b.storeAddress, atStore = netip.AddrPortFrom(distantStore, storePort), b.moveStoreAway(s.roundTrip, s.links.Congestion)
+		b.storeAddress, b.atStore = netip.AddrPortFrom(distantStore, storePort), b.moveStoreAway(s.roundTrip, s.links.Congestion)
 	}
 	inPlace, err := cluster.InPlaceOn(b.network)
 	if err != nil {
@@ -119,7 +120,7 @@ func newTestbed(t testing.TB, s setup) *testbed {
 	if state := must(must(b.Caller(0)).InPlace(ctx)); strings.Contains(state.Reason, "the agent needs") {
 		testenv.Missing(t, state.Reason)
 	}
-	b.store = b.serve(atStore, storePort)
+	b.store = b.serve(b.atStore, storePort)
 	if !s.isPlain {
 		b.awaitList(true)
 	}

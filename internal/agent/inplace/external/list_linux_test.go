@@ -1,11 +1,14 @@
 package external_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cilium/ebpf"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
@@ -32,18 +35,72 @@ func TestAnEntryOfIPv6HoldsNoIPv4(t *testing.T) {
 	b.expectNotExternal(b.client(etl), b.clientIn(b.on(0), etl, netip.MustParseAddrPort("[fd00::3]:443")))
 }
 
-// ZW3. Each host took the other for a store, and both billed the bytes.
-func TestAHostsSecondAddressIsNotExternal(t *testing.T) {
-	b := newTestbed(t, setup{hasPeer: true, isPlain: true})
-	b.list(lowCap, "10.99.0.0/16")
-	for host := range 2 {
-		b.run(host, "ip", "address", "add", fmt.Sprintf("10.99.0.%d/16", host+1), "dev", netns.Interface)
+// pinned opens one of a host's maps.
+func (b *testbed) pinned(host int, name string) *ebpf.Map {
+	m := must(ebpf.LoadPinnedMap(filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(host)), name), nil))
+	b.Cleanup(func() { m.Close() })
+	return m
+}
+
+// addAliases gives both hosts a second address, and waits until their kernels know those and the list.
+func (b *testbed) addAliases() (aliases [2]netip.Addr) {
+	for host := range aliases {
+		aliases[host] = netip.AddrFrom4([4]byte{10, 99, 0, byte(host + 1)})
+		b.run(host, "ip", "address", "add", fmt.Sprint(aliases[host], "/16"), "dev", netns.Interface)
 	}
+	for host := range aliases {
+		known, other := b.pinned(host, "cluster"), aliases[1-host].As16()
+		b.await("a host knew the other's second address", func() bool {
+			var key []byte
+			for entries := known.Iterate(); entries.Next(&key, new([]byte)); {
+				if bytes.HasPrefix(key, other[:]) {
+					return len(must(must(b.Caller(host)).InPlace(b.ctx)).Diagnosis.External) > 0
+				}
+			}
+			return false
+		})
+	}
+	return aliases
+}
+
+// In ZW3, each host took the other for a store, and both billed the bytes. In XD1, neither did.
+func TestAStoreOnAHostsSecondAddressIsHeldAndBilledOnce(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		entry                        string
+		isFromAgent, hasEmptyBacklog bool
+	}{
+		"both ends are listed":               {entry: "10.99.0.0/16"},
+		"its listener has no backlog":        {entry: "10.99.0.0/16", hasEmptyBacklog: true},
+		"only the store's port is listed":    {entry: "10.99.0.0/16:443"},
+		"the client has its agent's address": {entry: "10.99.0.0/16", isFromAgent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, setup{hasPeer: true, edit: func(file *config.Cluster) { file.InPlace.External = destinations(c.entry) }})
+			store := b.addAliases()[1]
+			if c.isFromAgent {
+				b.run(0, "ip", "route", "add", store.String(), "dev", netns.Interface, "src", b.network.Addr(0).String())
+			}
+			if c.hasEmptyBacklog {
+				b.run(1, "sh", "-ec", "echo 0 >/proc/sys/net/core/somaxconn")
+			}
+			b.serve(b.on(1), storePort)
+			b.clientIn(b.on(0), etl, netip.AddrPortFrom(store, storePort)).expectHeld(1, coflow.MB, b.capacity)
+			b.expectUsage("etl")
+		})
+	}
+}
+
+// The client's host leaves out an agent's address, so the bill is the server's to make.
+func TestAConnectionFromAListedSecondAddressIsBilledOnce(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, setup{hasPeer: true, edit: func(c *config.Cluster) { c.InPlace.External = destinations("10.99.0.0/16") }})
+	source, server := b.addAliases()[0], netip.AddrPortFrom(b.network.Addr(1), storePort)
+	b.run(0, "ip", "route", "add", server.Addr().String(), "dev", netns.Interface, "src", source.String())
 	b.serve(b.on(1), storePort)
-	b.expectNoStall(func() error {
-		b.clientIn(b.on(0), etl, netip.MustParseAddrPort("10.99.0.2:443")).awaitFree(3 * lowCap)
-		return nil
-	})
+	b.check(b.clientIn(b.on(0), etl, server).get(coflow.MB))
+	b.expectUsage(cluster.DefaultTenant)
 }
 
 // ZW4. A server of the test's stands in for another coordinator, on the agent's machine.

@@ -100,7 +100,7 @@ type bpfConnection struct {
 	IpStart       [3]uint32
 	Stamp         uint32
 	Echo          uint32
-	_             [4]byte
+	Deposits      [2]uint16
 	StampedAt     uint64
 }
 

@@ -109,7 +109,7 @@ func (c *client) fetchWithoutEnd(n int) (finish func()) {
 // replaceStore puts a bare listener in the store's place. Its function opens a connection of etl's to that.
 func (b *testbed) replaceStore() (listener net.Listener, dial func() net.Conn) {
 	b.store.Listener.Close()
-	b.check(b.on(storeHost)(func() (err error) {
+	b.check(b.atStore(func() (err error) {
 		listener, err = netns.ListenTCP(b.storeAddress.String())
 		return err
 	}))
