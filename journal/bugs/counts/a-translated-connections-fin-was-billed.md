@@ -13,3 +13,5 @@
 **Cost.** One more read of the socket for each segment that leaves.
 
 **Test.** `TestATranslatedConnectionsFINIsNoByte` in `internal/agent/inplace/external`.
+
+**Still open (XD8).** Looking for the same mistake elsewhere showed an older one. 100 translated uploads of 10 KB, which closed at once on a path of 20 ms, were billed nothing, with or without this fix. Their ACKs are seen only when the socket next sends, and a closed one sends no more. Billing at the FIN would charge for bytes that may never arrive, so the ingress program needs a way to find such a socket. `TestATranslatedUploadThatClosesFirstIsBilled` is expected to fail.

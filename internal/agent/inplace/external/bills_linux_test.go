@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -67,11 +68,7 @@ func TestABillIsExactHoweverItsConnectionBeginsAndEnds(t *testing.T) {
 	}
 	defer func() { t.Logf("%d bytes have moved, and %d are billed", moved, billed) }()
 	b.await("all bytes were billed", func() bool {
-		answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
-		billed = 0
-		for _, row := range answer.GetRows() {
-			billed += row.Bytes
-		}
+		billed = b.billed()
 		return billed >= moved
 	})
 	if billed != moved {
@@ -107,12 +104,17 @@ func TestTheBytesInASYNAreBilled(t *testing.T) {
 	b.expectUsage(cluster.DefaultTenant)
 }
 
-// XD5. The ingress program never finds such a connection's socket, and so never sees its FIN.
-func TestATranslatedConnectionsFINIsNoByte(t *testing.T) {
-	testenv.Need(t, "nft")
-	b := newTestbed(t, setup{})
+// translatePorts has the first host give each connection to the store another port.
+func (b *testbed) translatePorts() {
+	testenv.Need(b, "nft")
 	b.run(0, "nft", fmt.Sprintf(`add table ip t; add chain ip t out { type nat hook postrouting priority 100; }
 		add rule ip t out tcp dport %d snat to %v:1000-1999`, storePort, b.network.Addr(0)))
+}
+
+// XD5. The ingress program never finds such a connection's socket, and so never sees its FIN.
+func TestATranslatedConnectionsFINIsNoByte(t *testing.T) {
+	b := newTestbed(t, setup{})
+	b.translatePorts()
 	listener, dial := b.replaceStore()
 	const request, answer = 8, 12 // So small a bill has no allowance.
 	for range 20 {
@@ -120,6 +122,40 @@ func TestATranslatedConnectionsFINIsNoByte(t *testing.T) {
 		b.moved.Add(request + answer)
 	}
 	b.expectUsage("etl")
+}
+
+func TestATranslatedUploadThatClosesFirstIsBilled(t *testing.T) {
+	testenv.Long(t)
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "XD8", Symptom: "bill lacks", Parallel: true}) {
+		return
+	}
+	const upload, later = 500, 1000
+	b := newTestbed(t, setup{roundTrip: 400 * time.Millisecond})
+	b.translatePorts()
+	listener, dial := b.replaceStore()
+	near := dial()
+	b.check(errors.Join(send(near, upload), near.Close()))
+	far := must(listener.Accept())
+	defer far.Close()
+	b.check((&object{size: upload}).verify(far))
+	b.exchange(listener, dial, 0, later)
+	var billed int64
+	b.await("the later connection was billed", func() bool {
+		billed = b.billed()
+		return billed >= later
+	})
+	if billed < upload+later {
+		t.Errorf("the bill lacks %d bytes", upload+later-billed)
+	}
+}
+
+// billed is the sum of all tenants' usage.
+func (b *testbed) billed() (sum int64) {
+	answer, _ := b.Admin.Insight().GetUsage(b.ctx, &apiv1.GetUsageRequest{})
+	for _, row := range answer.GetRows() {
+		sum += row.Bytes
+	}
+	return sum
 }
 
 func second(_ int, err error) error { return err }

@@ -45,7 +45,7 @@ func (b *testbed) pinned(host int, name string) *ebpf.Map {
 // addAliases gives both hosts a second address, and waits until their kernels know those and the list.
 func (b *testbed) addAliases() (aliases [2]netip.Addr) {
 	for host := range aliases {
-		aliases[host] = netip.AddrFrom4([4]byte{10, 99, 0, byte(host + 1)})
+		aliases[host] = netip.AddrFrom4([4]byte{198, 18, 0, byte(host + 1)}) // The testbeds take their own networks from 10.0.0.0/8.
 		b.run(host, "ip", "address", "add", fmt.Sprint(aliases[host], "/16"), "dev", netns.Interface)
 	}
 	for host := range aliases {
@@ -71,10 +71,10 @@ func TestAStoreOnAHostsSecondAddressIsHeldAndBilledOnce(t *testing.T) {
 		entry                        string
 		isFromAgent, hasEmptyBacklog bool
 	}{
-		"both ends are listed":               {entry: "10.99.0.0/16"},
-		"its listener has no backlog":        {entry: "10.99.0.0/16", hasEmptyBacklog: true},
-		"only the store's port is listed":    {entry: "10.99.0.0/16:443"},
-		"the client has its agent's address": {entry: "10.99.0.0/16", isFromAgent: true},
+		"both ends are listed":               {entry: "198.18.0.0/16"},
+		"its listener has no backlog":        {entry: "198.18.0.0/16", hasEmptyBacklog: true},
+		"only the store's port is listed":    {entry: "198.18.0.0/16:443"},
+		"the client has its agent's address": {entry: "198.18.0.0/16", isFromAgent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newTestbed(t, setup{hasPeer: true, edit: func(file *config.Cluster) { file.InPlace.External = destinations(c.entry) }})
@@ -95,7 +95,7 @@ func TestAStoreOnAHostsSecondAddressIsHeldAndBilledOnce(t *testing.T) {
 // The client's host leaves out an agent's address, so the bill is the server's to make.
 func TestAConnectionFromAListedSecondAddressIsBilledOnce(t *testing.T) {
 	testenv.Long(t)
-	b := newTestbed(t, setup{hasPeer: true, edit: func(c *config.Cluster) { c.InPlace.External = destinations("10.99.0.0/16") }})
+	b := newTestbed(t, setup{hasPeer: true, edit: func(c *config.Cluster) { c.InPlace.External = destinations("198.18.0.0/16") }})
 	source, server := b.addAliases()[0], netip.AddrPortFrom(b.network.Addr(1), storePort)
 	b.run(0, "ip", "route", "add", server.Addr().String(), "dev", netns.Interface, "src", source.String())
 	b.serve(b.on(1), storePort)
