@@ -241,6 +241,14 @@ func (o *object) verify(r io.Reader) error {
 	return fmt.Errorf("%d of %d bytes came", o.offset, o.size)
 }
 
+// A promptListener gives its port up as it closes, even while a child that another test is starting has a copy of its socket.
+type promptListener struct{ *net.TCPListener }
+
+func (l promptListener) Close() error {
+	must(l.SyscallConn()).Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+	return l.TCPListener.Close()
+}
+
 // serve starts a store. An object's name is its size.
 func (b *testbed) serve(enter place, port int) *httptest.Server {
 	server := &httptest.Server{}
@@ -248,6 +256,7 @@ func (b *testbed) serve(enter place, port int) *httptest.Server {
 		server.Listener, err = netns.ListenTCP(fmt.Sprint("[::]:", port))
 		return err
 	}))
+	server.Listener = promptListener{server.Listener.(*net.TCPListener)}
 	server.Config = &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		o := &object{size: must(strconv.ParseInt(r.URL.Path[1:], 10, 64))}
 		if r.Method == http.MethodGet {
