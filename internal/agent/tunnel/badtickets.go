@@ -28,7 +28,7 @@ func (p *pool) checkOrder(o Order) (coflow.Ticket, error) {
 		return coflow.Ticket{}, errBadTickets
 	}
 	ticket, err := p.checkTicket(o.Ticket)
-	if err != nil && WithCode(err).Code == BadToken {
+	if err != nil && err != errStandingExpired && WithCode(err).Code == BadToken {
 		p.badTickets[digest] = &badTicket{why: err}
 		if len(p.badTickets) == maxBadTickets {
 			p.limiter.Refuse("closed a pool", p.control.RemoteAddr().String(), errBadTickets)

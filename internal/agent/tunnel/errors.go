@@ -18,7 +18,7 @@ const (
 	BadToken        Code = "bad_token" // or ticket
 	NoCoordinator   Code = "no_coordinator"
 	NotAdmitted     Code = "not_admitted"  // yet: the coflow is queued, or was refused for now
-	CoflowClosed    Code = "coflow_closed" // it is sealed or has ended, or its ticket has expired
+	CoflowClosed    Code = "coflow_closed" // it is sealed or has ended, or its own ticket has expired
 	Cancelled       Code = "cancelled"
 	UnknownHost     Code = "unknown_host"
 	AgentFull       Code = "agent_full"

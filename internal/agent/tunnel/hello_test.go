@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
+	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
@@ -141,4 +142,18 @@ func TestHelloSaysWhetherTunnelsWouldReachAServer(t *testing.T) {
 	check(own, allowedPort+1, tunnel.PortNotAllowed)
 	check(b.targetIP(), allowedPort, tunnel.UnknownHost)
 	check("127.255.0.9", allowedPort, tunnel.UnknownHost)
+}
+
+// XG4. Engines ask for another standing ticket after bad_token.
+func TestAnExpiredStandingTicketIsABadToken(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t)
+	signer := must(config.LoadCoordinator(config.Overrides{File: b.Layout.Coordinator("c0") + "/" + config.FileName})).Trust
+	for want, ticket := range map[tunnel.Code]string{tunnel.BadToken: must(b.job.StandingTicket(b.ctx)), tunnel.CoflowClosed: b.coflow.Ticket} {
+		r := b.request()
+		r.Ticket = must(signer.SignTicket(must(trust.ReadTicket(ticket)), time.Now().Add(-2*trust.TicketLifetime)))
+		if _, err := tunnel.Open(b.ctx, b.api(), r); err == nil || tunnel.WithCode(err).Code != want || !strings.Contains(err.Error(), "expired ticket") {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
 }

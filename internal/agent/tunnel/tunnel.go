@@ -151,9 +151,15 @@ func (s *Service) spawn(f func()) bool {
 	return true
 }
 
+// errStandingExpired has the code of a revoked one, after which jobs ask again. A standing coflow never closes.
+var errStandingExpired = &Error{BadToken, "expired ticket: a standing ticket ends with its token, so ask for another"}
+
 func (s *Service) checkTicket(ticket string) (coflow.Ticket, error) {
 	t, err := s.node.Trust.CheckTicket(ticket, time.Now())
 	if errors.Is(err, trust.ErrTicketExpired) {
+		if expired, _ := trust.ReadTicket(ticket); expired.Coflow.Standing() { // Its signature has been checked.
+			return t, errStandingExpired
+		}
 		return t, &Error{CoflowClosed, err.Error()}
 	} else if err != nil {
 		s.limiter.Refuse("refused a tunnel", "", err)
