@@ -999,3 +999,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [XE1: The upgrade doubled a crowded host's uploads](counts/the-upgrade-doubled-crowded-uploads.md)
 - 2027-01-10 [XE3: A lost client's host took an upload that its server had read](counts/a-lost-client-took-its-upload.md)
 - 2027-01-10 [XE2, XE4: The upgrade dropped a download, and passed for exact](counts/the-upgrade-dropped-a-download.md)
+- 2027-01-10 [XG1: Delivered overruled a break that a host knew of](endings/delivered-overruled-a-known-break.md)
+- 2027-01-10 [XG2: A custodian got the job's encrypted token](security/a-custodian-got-the-token.md)
+- 2027-01-10 [XG3: A stream's success outran its provisional registration](endings/a-success-outran-its-registration.md)
+- 2027-01-10 [XG4: An expired standing ticket failed a Flink job](security/an-expired-standing-ticket-failed-flink.md)

@@ -67,4 +67,7 @@ Acknowledgements need no signature, since any agent may report one. A custodian 
 ## What is left
 
 The third way above would close what remains of K201: a ticket of which no leader hears before its quota is fenced. That takes a cut of many minutes, or the loss of the home's disk and memory before any other machine has a copy.
-Two lost disks in one outage can still lose a success.
+Two lost disks in one outage can still lose a success. So can one, if it is the home of a provisional coflow whose registration has no copy yet ([XG3](../bugs/endings/a-success-outran-its-registration.md)).
+
+A second reader found that the first version [gave custodians the encrypted token after all](../bugs/security/a-custodian-got-the-token.md), and [added `accept_broken` to the seal](../bugs/endings/delivered-overruled-a-known-break.md). Both are mended.
+Without that addition, a coflow that was `delivered` on `received` alone ends unverified if its host stays silent. That is what remains of K202.

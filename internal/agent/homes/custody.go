@@ -33,8 +33,7 @@ const (
 // That is so once no leader is in reach, and the seal is on this host's disk and on a custodian's. Otherwise it returns when ctx
 // ends, or sooner. The token must have a quota here, since nothing else shows it to be good, or outlasts its expiry.
 //
-// A leader would hold the word up for this host, which may be silent for good by then, and end the coflow unverified. But this
-// host is its only entrance, and sees each connection end. So the home checks those itself, and has the seal ask for no more.
+// The seal stays as the job gave it. With AcceptBroken added it would wait for no silent host, but overrule those that know of a break.
 func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealRequest) bool {
 	key := endingKey{trust.HashToken(token), coflow.ID(r.Id)}
 	if !r.Received || !r.Tunnels || !s.beginSecuring(token, key) {
@@ -45,8 +44,6 @@ func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealReq
 	for ctx.Err() == nil && !s.agent.MayBeDelivered(key.Coflow, r.AcceptBroken) {
 		clock.Pause(ctx, closingPause)
 	}
-	r = proto.CloneOf(r)
-	r.AcceptBroken = true
 	if ctx.Err() != nil || !s.PursueSeal(token, r) {
 		return false
 	}
@@ -56,7 +53,9 @@ func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealReq
 		s.mu.Unlock()
 		return false
 	}
-	request, synced := all[0].request, all[0].synced.channel()
+	// The custodian gets no encrypted token, with which it could end any of that tenant's coflows.
+	request := &apiv1.HandOverRequest{UnderQuota: all[0].request.UnderQuota, Seal: all[0].request.Seal}
+	synced := all[0].synced.channel()
 	if c := s.find(token, key.Coflow); c != nil {
 		request = &apiv1.HandOverRequest{Registration: c.owed.Registration, Seal: request.Seal}
 	}

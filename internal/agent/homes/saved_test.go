@@ -1,7 +1,9 @@
 package homes_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
@@ -66,7 +68,12 @@ func TestAHomesCallsOutlastAReboot(t *testing.T) {
 	b.expectEnd(cancelled, client.Cancelled)
 }
 
+// untilDelivered is the seal of a block that has confirmed its bytes.
 func untilDelivered(id client.ID) map[string]any {
+	return map[string]any{"id": id, "received": true, "accept_broken": true, "until": "delivered"}
+}
+
+func wordAlone(id client.ID) map[string]any {
 	return map[string]any{"id": id, "received": true, "until": "delivered"}
 }
 
@@ -129,9 +136,88 @@ func TestAHostSaysNoDeliveredWhileItsUploadIsUnread(t *testing.T) {
 	must(near.Write([]byte(payload)))
 	defer must(server.Accept()).Close()
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
-	if got := b.post("/v1/seal", untilDelivered(cf.ID)); got.Error != "no_coordinator" {
+	if got := b.post("/v1/seal", wordAlone(cf.ID)); got.Error != "no_coordinator" {
 		t.Errorf("the seal gave %+v", got)
 	}
+}
+
+// XG1. The coflow's entrance is another host.
+func TestAHostSaysNoDeliveredOfConnectionsThatItHasNotSeen(t *testing.T) {
+	b := newTestbed(t)
+	cf := b.post("/v1/register", nil)
+	b.upload(client.Coflow{Ticket: cf.Ticket})
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if got := b.post("/v1/seal", wordAlone(cf.ID)); got.Error != "no_coordinator" {
+		t.Errorf("the seal gave %+v", got)
+	}
+}
+
+// deliverInAnOutage returns a coflow whose job has given the word alone, for an upload that was read, and has been told delivered.
+func (b *testbed) deliverInAnOutage() (id client.ID, revive func() error) {
+	cf := b.post("/v1/register", nil)
+	server := must(net.Listen("tcp", net.JoinHostPort(b.TunnelTarget(2), "9000")))
+	defer server.Close()
+	port := must(tunnel.Open(b.ctx, must(b.TunnelAPI(0)), tunnel.Request{Ticket: cf.Ticket, Host: "h2", Port: 9000}))
+	near := must(net.Dial("tcp", port.Address)).(*net.TCPConn)
+	must(near.Write([]byte(payload)))
+	b.check(near.CloseWrite())
+	far := must(server.Accept())
+	must(io.ReadAll(far))
+	b.check(far.Close())
+	must(io.ReadAll(near))
+	b.check(near.Close())
+	port.Close()
+	revive = must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if got := b.post("/v1/seal", wordAlone(cf.ID)); !got.Provisional {
+		b.t.Fatalf("with no coordinator, the seal gave %+v", got)
+	}
+	return cf.ID, revive
+}
+
+// XG1, XG2
+func TestACustodianGetsTheJobsOwnSealAndNoToken(t *testing.T) {
+	b := newTestbed(t)
+	id, revive := b.deliverInAnOutage()
+	copies := 0
+	for _, h := range b.Config.Hosts[1:] {
+		calls, _ := os.ReadFile(filepath.Join(b.Layout.Host(h.Name), b.Config.Paths.Data, "calls"))
+		for line := range bytes.Lines(calls) {
+			var stored struct{ Record []byte }
+			var signed, call apiv1.HandOverRequest
+			if json.Unmarshal(line, &stored) != nil || stored.Record == nil { // The second custodian may still be writing.
+				continue
+			}
+			b.check(proto.Unmarshal(stored.Record, &signed))
+			b.check(proto.Unmarshal(signed.Relayed, &call))
+			copies++
+			if len(call.EncryptedToken) > 0 {
+				t.Errorf("%s has the job's token", h.Name)
+			}
+			if call.Seal.GetAcceptBroken() {
+				t.Errorf("%s has a seal that accepts broken connections", h.Name)
+			}
+		}
+	}
+	if copies == 0 {
+		t.Error("no custodian has the seal")
+	}
+	b.check(revive())
+	b.expectEnd(id, client.Complete)
+}
+
+func TestDeliveredByTheWordAloneOutlastsItsHost(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K202", Symptom: "want complete", Parallel: true}) {
+		return
+	}
+	b := newTestbed(t)
+	id, revive := b.deliverInAnOutage()
+	b.destroy(0)
+	rebootFirst, rebootSecond := must(b.Inject(b.ctx, fault.RebootHost, 1)), must(b.Inject(b.ctx, fault.RebootHost, 2))
+	b.check(revive())
+	must(b.Leader(b.ctx))
+	time.Sleep(2 * time.Second) // The leader then misses the home.
+	b.check(errors.Join(rebootFirst(), rebootSecond()))
+	b.expectEnd(id, client.Complete)
 }
 
 // K202

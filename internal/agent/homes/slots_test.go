@@ -56,7 +56,7 @@ func TestASealWithoutTheWordKeepsItsSlot(t *testing.T) {
 func TestASealUntilDeliveredIsLeftWithTheHomeOnlyInAnOutageAndWithTheWord(t *testing.T) {
 	b := newTestbed(t)
 	seal := func(id client.ID, received bool) map[string]any {
-		return map[string]any{"id": id, "received": received, "until": "delivered"}
+		return map[string]any{"id": id, "received": received, "accept_broken": true, "until": "delivered"}
 	}
 	cancelled, early := b.post("/v1/register", atOnce).ID, b.post("/v1/register", map[string]any{}).ID
 	b.post("/v1/cancel", map[string]any{"id": cancelled})

@@ -61,16 +61,17 @@ func (a *Acks) hasReceived(c *hostCoflow, key coflow.FlowKey) bool {
 	return known && ended.Err == nil || a.wasDelivered(c, key)
 }
 
-// MayBeDelivered reports whether this host knows nothing against a job's word for a coflow: no other ending and, unless the job
-// accepts those, no connection that is open or has broken.
+// MayBeDelivered reports whether this host can pass a job's word for a coflow: it knows no other ending and, unless the job
+// accepts broken connections, has seen some, and each was read to its end. To have seen none proves nothing, since an earlier
+// agent or another entrance may have had them.
 func (cs *Coflows) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
 	switch c := cs.byID[id]; {
 	case c == nil:
 		state := cs.closed.StateOf(id)
-		return !state.Ended() || state == coflow.Complete
+		return state == coflow.Complete || acceptBroken && !state.Ended()
 	case c.state.Ended():
 		return c.state == coflow.Complete
 	default:
-		return acceptBroken || c.tally.Open() == 0 && c.tally.Report(id).Outcome != coflow.Lost
+		return acceptBroken || c.tally.IsUsed() && c.tally.Open() == 0 && c.tally.IsClean()
 	}
 }

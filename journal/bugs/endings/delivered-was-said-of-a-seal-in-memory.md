@@ -12,7 +12,7 @@
 The token must have a quota on the host, and no other seal or cancel of the coflow may be waiting there. The Go client had the same mistake, and now asks the same function.
 
 **A second cause.** On the same day the leader began to hold a seal with `received` alone up for a silent entrance, and to end it unverified after a minute. The custodian's copy then made a long cut worse, which our own test showed on crowded cores.
-The block's host is the coflow's only entrance. So it now checks itself that no connection is open or has broken, and adds `accept_broken` to the seal that it promises. A break that only the far host knows of no longer holds that coflow up.
+The block's host is the coflow's only entrance. So it checked itself that no connection was open or had broken, and added `accept_broken` to the seal that it promised. That [gave a false `complete`](delivered-overruled-a-known-break.md), and is undone. This cause is open again for a seal with `received` alone.
 
 **Tests.** `TestDeliveredOutlastsItsHost`, `TestAHostSaysNoDeliveredWhileItsUploadIsUnread`, `TestAHostThatIsAloneSaysOfNothingThatItIsDelivered` and `TestACustodianRelaysOnlyWhatAHomeHasSigned` in `agent/homes`.
 
