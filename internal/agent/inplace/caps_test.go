@@ -1,8 +1,11 @@
 package inplace_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cilium/ebpf"
 
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -11,6 +14,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/lab/netns"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 const testCap = 0.1 // of a port
@@ -68,6 +72,25 @@ func TestANewConnectionAtTheFloorKeepsToItsOwnTenantsCap(t *testing.T) {
 			b.expectLoadsUnder(c.want * withSignals * 1.05)
 		})
 	}
+}
+
+// XH1. The cluster has no cap until host 0's agent is dead. The server's host goes by the tenant that the client's kernel names.
+func TestAFirstCapBindsNoOtherTenantOfAHostWithNoAgent(t *testing.T) {
+	testenv.Long(t)
+	o := intercepting(2)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, o)
+	b.exchange(b.connect(0, 1), 1)
+	b.inject(fault.KillAgent, 0)
+	must(b.Admin.Admin().PutTenant(b.ctx, &apiv1.PutTenantRequest{Name: cluster.DefaultTenant, Cap: &apiv1.PortRate{Part: testCap / 10}}))
+	b.eventually("the server's kernel has the cap", func() bool {
+		buckets := must(ebpf.LoadPinnedMap(filepath.Join(b.Config.InPlace.PinsOf(cluster.HostName(1)), "cap_buckets"), nil))
+		defer buckets.Close()
+		return must(buckets.NextKeyBytes(nil)) != nil
+	})
+	p := b.connect(0, 1)
+	s := flood(p.server, p.client)
+	b.await(200*coflow.KB, s)
+	b.awaitRate(floorOfFlow/2, 1.05*floorOfFlow, s)
 }
 
 // OU7.

@@ -24,10 +24,7 @@ func (s *Service) followCaps() {
 	if caps == told.caps && s.locked.Now() < told.lookAt {
 		return
 	}
-	var err error
-	if len(caps.ByTenant) > 0 {
-		err = s.kernel.SetOwners(s.ownersTenants())
-	}
+	err := s.kernel.SetOwners(s.ownersTenants()) // Even with no cap: servers go by these names, and may learn of one while this agent is down.
 	if err == nil && caps != told.caps {
 		err = s.kernel.SetCaps(caps)
 	}
