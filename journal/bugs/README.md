@@ -309,6 +309,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZK4, ZR6: A cancel reset released connections](in-place/a-cancel-reset-released-connections.md)
 - 2027-01-10 [ZK5: A connection that was accepted late escaped for good](in-place/a-late-accept-escaped-for-good.md)
 - 2027-01-10 [ZK7: Closed connections filled the kernel's table](in-place/closed-connections-filled-the-table.md)
+- 2027-01-10 [XH2: A lost SYN-ACK took closed connections off the bill](in-place/a-lost-syn-ack-lost-the-inherited-bytes.md)
+- 2027-01-10 [XH1: The first cap bound every tenant of a host with no agent](in-place/a-first-cap-bound-every-tenant.md)
+- 2027-01-10 [XH3: A guarded upload crawled](in-place/a-guarded-upload-crawled.md)
 - 2027-01-10 [ZK2: Closed connections filled a tenant's limit](in-place/closed-connections-filled-the-limit.md)
 - 2027-01-10 [Connections that a listed machine opens pass the cap (ZW2, open)](in-place/a-listed-machines-connections-pass-the-cap.md)
 - 2027-01-10 [A firewall stops the agent from undoing TCP's back-off (ZD3, open)](in-place/a-firewall-keeps-the-back-off.md)

@@ -37,6 +37,7 @@ The roofline is the promise: 20% and 50%.
 The fourth row is a miss. If both agents are dead, or the client's is and the connection is new, only TCP's probes pass. A window's bytes every 200 ms are half the rate.
 A BPF timer cannot send a packet, and a delaying qdisc would change the host's network.
 [The kernel's clock](a-late-agents-kernel.md) has since mended that, outside pods (KN1). While the agent is absent, each tick of 3 ms pumps the next six hungry lanes. A new download, a new upload, and a flow whose agents are both dead each got 19.6% to 19.7%.
+KN1's test for pods now stops both agents. It [lost its case](a-server-guards-its-port.md#what-it-costs-and-what-is-left) with only the client's agent dead, which no test covers.
 The clock cannot reach another namespace, so a pod's connection still gets half.
 
 ## What went wrong on the way

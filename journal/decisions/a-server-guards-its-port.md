@@ -45,7 +45,7 @@ The first call is sent twice, since it may only complete the handshake. That spa
 A connection at the floor takes a slot on its server, and ten more packets a second. An agent that is over 100 ms late has its new connections guarded too, until their claims arrive.
 
 Two floors in series lose a little. With the client's agent dead, a fetch of 100 KB on a new connection took about 20 ms, where it took 10. The first version took 75 ms, since a guard began with no savings.
-A pod whose agent is dead got 6% to 20% of a port from a living server, where it got 10% (KN1). So that bug's test now stops both agents.
+A pod whose agent is dead got 6% to 20% of a port from a living server, where it got 10% (KN1). So that bug's test now stops both agents. It has thereby lost its case in which only the client's agent is dead, and no test checks a pod's rate in that case. It could not stay marked as expected to fail, since it sometimes passes.
 
 A path that removes option 253 removes the calls, and the server's port is then as unguarded as before (GD1).
 An upload's first flight, of at most TCP's initial window, arrives before the server can lower its window. Only its client's floor pays for that.

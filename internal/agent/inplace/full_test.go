@@ -1,6 +1,9 @@
 package inplace_test
 
 import (
+	"context"
+	"fmt"
+	"net/netip"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -52,6 +55,40 @@ func TestClosedConnectionsFillNoTableWhileTheirAgentIsDown(t *testing.T) {
 	}
 	restart()
 	b.expectBills(map[string]coflow.Bytes{evader: rounds * each * size, cluster.DefaultTenant: rounds * each * 2 * size})
+}
+
+// XH2. The firewall drops a SYN-ACK that the programs have seen, so its slot never has a connection.
+func TestALostSynAckLosesNoClosedConnectionsBytes(t *testing.T) {
+	testenv.Long(t)
+	testenv.Need(t, "nft")
+	const size = 1000
+	for name, gaveUp := range map[string]bool{"TCP repeats its SYN": false, "the program gives up": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newTestbed(t, intercepting(2))
+			restart := b.inject(fault.KillAgent, 0)
+			time.Sleep(200 * time.Millisecond) // Its heartbeat runs out.
+			exchangeOnce := func() {
+				p := b.connect(0, 1)
+				b.exchange(p, size)
+				p.close()
+				time.Sleep(50 * time.Millisecond) // A slot rests before it is inherited.
+			}
+			exchangeOnce()
+			b.run(0, "nft", "add table ip t; add chain ip t in { type filter hook input priority 0; }; "+
+				fmt.Sprintf("add rule ip t in tcp sport %d tcp flags syn,ack / syn,ack numgen inc mod 1000 < 2 drop", serverPort))
+			if gaveUp {
+				ctx, cancel := context.WithTimeout(b.ctx, 200*time.Millisecond)
+				defer cancel()
+				if conn, err := b.network.Dial(ctx, 0, netip.AddrPortFrom(b.network.Addr(1), serverPort).String()); err == nil {
+					must(b.servers[1].Accept()).Close() // This process was held up until TCP had repeated its SYN.
+					conn.Close()
+				}
+			}
+			exchangeOnce()
+			restart()
+			b.expectBills(map[string]coflow.Bytes{evader: 4 * size})
+		})
+	}
 }
 
 func TestAFullTableIsLoggedAndCounted(t *testing.T) {

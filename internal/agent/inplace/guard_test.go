@@ -140,6 +140,31 @@ func TestClosedConnectionsLeaveNoGuardsOnAHostWithNoAgent(t *testing.T) {
 	}
 }
 
+// XH3. The idle connections leave the upload's window room for just one segment at first, and that must be one of the client's.
+func TestAGuardedUploadGetsTheFloorBesideIdleConnections(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, intercepting(2))
+	for host := range 2 {
+		b.run(host, "sysctl", "-w", "net.ipv4.tcp_rmem=4096 131072 33554432") // A window then counts in units of 1,024 bytes.
+		b.inject(fault.KillAgent, host)
+	}
+	time.Sleep(200 * time.Millisecond) // Their heartbeats run out.
+	for range 400 {
+		b.connect(0, 1)
+	}
+	p := b.connect(0, 1)
+	b.eventually("the guard's window has room for a whole segment", func() bool {
+		b.transfer(p.client, p.server, 1)
+		time.Sleep(3 * lane.FloorWindow) // The floor forgets what it has paid the connection.
+		info := tcpInfo(p.client)
+		b.Logf("the window is %d bytes, and a segment %d", info.Snd_wnd, info.Snd_mss)
+		return info.Snd_wnd >= info.Snd_mss && info.Snd_wnd < 10*info.Snd_mss // A wider one is not yet the guard's.
+	})
+	s := flood(p.client, p.server)
+	b.awaitRate(floorOfFlow/2, 1.05*floorOfFlow, s)
+	b.finish(s)
+}
+
 // ZK15.
 func TestShortConnectionsKeepToTheirCapWithNoAgent(t *testing.T) {
 	testenv.Long(t)

@@ -21,4 +21,6 @@ If the table is full all the same, `usage` now says that it is a lower bound.
 
 **Cost.** While the agent is down, each new connection looks at up to 256 slots. A slot is not inherited once it stands for 256 MB, nor if it is not among the 256 that were taken last. So the table can still fill, by 32,768 connections that each outlive the next 256.
 
+[XH2](a-lost-syn-ack-lost-the-inherited-bytes.md) has since moved the inheritance to the end of the handshake, and changed that cost.
+
 **Tests.** `TestClosedConnectionsFillNoTableWhileTheirAgentIsDown`, `TestAFullTableIsLoggedAndCounted`.

@@ -97,6 +97,9 @@ static __always_inline __u32 take_for_guard(struct __sk_buff *skb, struct agent 
 	slot->namespace = namespace_of(tp);
 	slot->interface = skb->ifindex;
 	begin_watching(slot, tp, sk);
+	// No signal tells the client's segment. This socket's own is no guide, since TCP cuts that to half of the client's small first window.
+	__u32 unit = 1 << slot->scale[INGRESS];
+	slot->lanes.their_segment = (tp->advmss + unit - 1) & -unit;
 	if (!slot->obstacle && tag_socket(sk, slot, number))
 		return number;
 	slot->taken = FREE_SLOT;
@@ -158,9 +161,6 @@ static __always_inline bool free_unseen(struct slot *slot, __u32 number)
 	struct agent *agent = find_agent();
 	if (!agent || !(slot->events & GUARDED) || !__sync_bool_compare_and_swap(&slot->taken, UNSEEN_SLOT, CHANGING_SLOT))
 		return false;
-	unlist_slot(agent, slot, number);
-	slot->generation++;
-	slot->tuple = (struct tuple){};
-	__sync_lock_test_and_set(&slot->taken, FREE_SLOT);
+	free_slot(agent, slot, number);
 	return true;
 }

@@ -98,10 +98,7 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	}
 	if (former) // TCP did not take the SYN-ACK before this one.
 		wake_agent(number, GONE | ABANDONED);
-	number = answers && room ? inherit_slot(agent->next_slot, namespace, cgroup, user, s->tuple.peer_port) : NO_LANE;
-	struct slot *slot = slot_at(number);
-	if (answers && !slot)
-		slot = take_slot(agent, &number);
+	struct slot *slot = answers ? take_slot(agent, &number) : NULL;
 	bool tagged = slot && tag_socket(sk, slot, number);
 	if (answers && !tagged)
 		report_early(agent, sk, &s->tuple, NO_SLOT);
@@ -109,16 +106,13 @@ static __always_inline void intercept(struct __sk_buff *skb, struct segment *s)
 	if (!slot)
 		return;
 	if (!tagged) {
-		slot->taken = slot->taken == CHANGING_SLOT ? UNSEEN_SLOT : FREE_SLOT;
+		slot->taken = FREE_SLOT;
 		return;
 	}
 
 	__u32 peer_seq = bpf_ntohl(s->tcp.seq) + 1;
-	bool inherits = slot->taken == CHANGING_SLOT;
-	slot->first[EGRESS] = first_sent - (inherits ? estate(slot, EGRESS) : 0);
-	slot->first[INGRESS] = peer_seq - (inherits ? estate(slot, INGRESS) : 0);
-	if (inherits)
-		unlist_slot(agent, slot, number);
+	slot->first[EGRESS] = first_sent;
+	slot->first[INGRESS] = peer_seq;
 	begin_lanes(slot, ack, peer_seq);
 	slot->lanes.tenant = tenant_of(namespace, s->tuple.local, cgroup, user);
 	slot->trickled_until = now + SECOND + FLOOR_DEPTH;

@@ -95,6 +95,7 @@ struct minmax {
 struct tcp_sock {
 	struct minmax rtt_min;
 	__u32 snd_una, snd_nxt, snd_wnd, snd_cwnd, write_seq, rcv_nxt, rcv_wnd, copied_seq, mss_cache, tsoffset;
+	__u16 advmss;
 	__u32 lost_out, retrans_out, max_window;
 	__u64 bytes_acked, bytes_received;
 	struct tcp_options_received rx_opt;
