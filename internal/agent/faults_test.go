@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -135,6 +136,7 @@ func TestLinkBreaksAndResumesWithAnyOfItsStripes(t *testing.T) {
 			}
 		})
 	}
+	var broken *link
 	for victim := range 1 + stripeCount {
 		var conn *net.TCPConn
 		b.eventually("every stripe had carried frames", func() bool {
@@ -142,13 +144,15 @@ func TestLinkBreaksAndResumesWithAnyOfItsStripes(t *testing.T) {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			l := a.links.get(coflow.Egress, 1)
-			if a.counts.LinksOpened <= uint64(victim) || l == nil || len(l.outlets) < stripeCount {
+			if l == nil || l == broken || len(l.outlets) < stripeCount || l.outlets[stripeCount-1].Conn.Written() <= 1<<20 {
 				return false
 			}
-			return l.outlets[stripeCount-1].Conn.Written() > 1<<20
+			broken = l
+			return true
 		})
 		b.mu.Lock()
-		conn = b.dialed[victim].(*net.TCPConn)
+		isToCustodian := func(c net.Conn) bool { return c.RemoteAddr().String() != b.nodes[1].Self.Address }
+		conn = slices.DeleteFunc(b.dialed, isToCustodian)[victim].(*net.TCPConn)
 		b.dialed = nil
 		b.mu.Unlock()
 		_ = conn.SetLinger(0)
