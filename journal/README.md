@@ -241,6 +241,7 @@ Each is current, unless it is marked as superseded.
 
 ## Measurements
 
+- 2027-01-10 [Testers of the first mends after 0.4.0](measurements/testers-of-the-first-mends-after-0.4.0.md)
 - 2027-01-10 [The rivals in turn](measurements/the-rivals-in-turn.md)
 - 2027-01-04 [Profiling the leader](measurements/the-leaders-bottleneck.md)
 - 2027-01-04 [The first working build, as a baseline](measurements/baseline.md)

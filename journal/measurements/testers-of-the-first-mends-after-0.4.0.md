@@ -21,8 +21,8 @@ The machine's 32 cores had a load of 110 to 220, so they judged answers, and not
 | Spark, Dask, `forward` | XB1 to XB4 | XB1, XB3, XB4 | XB2, and XB5 behind XB3 |
 | external servers, owners | XD1 to XD5 | XD1, XD2, XD3 | XD4; mending them showed XD6 to XD8 |
 | the cursor, the ledger | XE1 to XE4 | XE1, XE2, XE3 | XE4 |
-| saved answers, JWTs | XG1 to XG4 | XG1, XG2, XG4 | XGOPEN |
-| the kernel's guard and caps | XH1 to XH3 | all | XHOPEN |
+| saved answers, JWTs | XG1 to XG4 | XG1, XG2, XG4 | XG3, and parts of XG1 and K202 |
+| the kernel's guard and caps | XH1 to XH3 | all | none |
 | records | XJ1 to XJ5 | XJ4 | all |
 
 Every group passed its original scripts, and every group had a regression: 19 of the 35 finds. A script that passes shows little about the cases beside it.
@@ -31,6 +31,8 @@ The mends of these finds have had no reader of their own, apart from some change
 ## Scripts that no longer run
 
 Those of ZC5, ZC11 and ZC12 complete a coflow with `received` alone while its hosts are cut off. That is K205, so their seals now wait, and they stop before their triggers. They passed before that change.
+
+`TestLinkBreaksAndResumesWithAnyOfItsStripes` failed once in CI. It counted links and dials, and a reader's agent now also dials a custodian. It now tells the two apart.
 
 ## Failures that nobody has traced
 

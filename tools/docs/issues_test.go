@@ -30,22 +30,22 @@ func TestTheKnownIssuesSayWhichHaveATest(t *testing.T) {
 	if err != nil || len(marked) == 0 {
 		t.Fatalf("found %d marked tests: %v", len(marked), err)
 	}
-	open, _, _ := strings.Cut(prose(filepath.Join(root, "docs", "known-issues.md")), "## Limits of the design")
+	_, open, _ := strings.Cut(prose(filepath.Join(root, "README.md")), "## Known issues")
 	listed := map[string]bool{}
 	for _, row := range issueRow.FindAllStringSubmatch(open, -1) {
 		for cell := range strings.SplitSeq(row[1], ", ") {
 			id, saysNoTest := strings.CutSuffix(cell, "†")
 			listed[id] = true
 			if path := marked[id]; saysNoTest && path != "" {
-				t.Errorf("%s shows %s: take the † off that ID in docs/known-issues.md", path, id)
+				t.Errorf("%s shows %s: take the † off that ID in README.md", path, id)
 			} else if !saysNoTest && path == "" {
-				t.Errorf("no test is marked for %s: remove its row from docs/known-issues.md if it is mended, or else write %[1]s†", id)
+				t.Errorf("no test is marked for %s: remove its row from README.md if it is mended, or else write %[1]s†", id)
 			}
 		}
 	}
 	for id, path := range marked {
 		if !listed[id] {
-			t.Errorf("%s is marked for %s, which docs/known-issues.md does not list as open", path, id)
+			t.Errorf("%s is marked for %s, which README.md does not list as open", path, id)
 		}
 	}
 }

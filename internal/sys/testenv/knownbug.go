@@ -19,7 +19,7 @@ const (
 	bugReport = "SHUFFLEFAIR_TEST_KNOWN_BUGS"
 )
 
-// A Bug is one of those in docs/known-issues.md.
+// A Bug is one of those in the README.
 type Bug struct {
 	ID string
 	// Symptom is a regular expression for the test's complaint. A test that fails in another way has failed.
@@ -61,7 +61,7 @@ func ExpectedToFail(t *testing.T, bug Bug) bool {
 	case !strings.Contains(output, "--- PASS: "+t.Name()+" "):
 		t.Errorf("the test of %s did not run:\n%s", bug.ID, output)
 	default:
-		t.Errorf("the test passes: if %s is mended, remove its mark here and its row in docs/known-issues.md", bug.ID)
+		t.Errorf("the test passes: if %s is mended, remove its mark here and its row in the README", bug.ID)
 	}
 	return true
 }
