@@ -34,6 +34,8 @@ Those of ZC5, ZC11 and ZC12 complete a coflow with `received` alone while its ho
 
 `TestLinkBreaksAndResumesWithAnyOfItsStripes` failed once in CI. It counted links and dials, and a reader's agent now also dials a custodian. It now tells the two apart.
 
+`TestHostsPlayApartAndTheirPartsMerge` failed once too, with no time between the last byte and the completion. The lab dated the last byte by the stream's end, which now waits for the log. It now dates the last read. Executors' streams are still dated by their ends.
+
 ## Failures that nobody has traced
 
 Each came once, under that load, and not when its test ran again.
