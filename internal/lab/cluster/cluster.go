@@ -42,7 +42,7 @@ type Options struct {
 	Tenants  []config.Tenant // DefaultTenant alone if empty
 
 	Dir             string                // for credentials, disks and logs; if empty, one that Close removes
-	CoordinatorDir  string                // If set, the coordinators' disks are in a new directory here, which Close removes. No fault of a disk knows of it.
+	CoordinatorDir  string                // If set, the coordinators' disks are in a new directory here, which Close removes.
 	HostsPerProcess int                   // 1 if 0
 	Network         *netns.Network        // puts each agent in a namespace; loopback if nil
 	Edit            func(*config.Cluster) // changes the configuration just before it is written; hosts that it adds get no agents

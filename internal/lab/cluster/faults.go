@@ -144,7 +144,10 @@ func (c *Cluster) disk(member int) string {
 func (c *Cluster) replaceDisks(p *process, old bool) (err error) {
 	for _, dir := range p.config.Dirs {
 		disk := filepath.Join(dir, c.Config.Paths.Data)
-		err = errors.Join(err, os.RemoveAll(disk))
+		if elsewhere, notALink := os.Readlink(disk); notALink == nil { // See moveCoordinators.
+			disk = elsewhere
+		}
+		err = errors.Join(err, os.RemoveAll(disk), os.Mkdir(disk, 0o700))
 		if old {
 			err = errors.Join(err, os.CopyFS(disk, os.DirFS(filepath.Join(dir, oldDiskName))))
 		}
