@@ -68,6 +68,9 @@ func (a *Agent) HasLease() bool {
 	return a.core.Leased()
 }
 
+// ReachesLeader reports whether the host holds a lease, and a sound connection to a leader. A cut may not have shown yet.
+func (a *Agent) ReachesLeader() bool { return a.control.ReachesLeader() && a.HasLease() }
+
 // Admits reports whether the directory allows a new coflow with such a ticket, which states these hosts.
 func (a *Agent) Admits(t coflow.Ticket, hosts, entrances []string) bool {
 	a.mu.Lock()

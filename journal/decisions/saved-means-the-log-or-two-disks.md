@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: current
+Status: current, but for tickets, where [the quota is the record](the-quota-is-the-tickets-record.md)
 
 ## The problem
 

@@ -3,6 +3,7 @@
 package disks
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,5 +40,27 @@ func TestAProvisionalTicketSurvivesAPowerCut(t *testing.T) {
 	s.awaitReady("c0", "h0")
 	if !eventually(30*time.Second, func() bool { found, _ := c.Find(s.within(time.Minute), "", given.Name); return found.ID == given.ID }) {
 		t.Errorf("coflow %d is not registered", given.ID)
+	}
+}
+
+// The leader is paused, so neither its commit nor the disk can answer for a ticket. It stays in reach until the lease runs out.
+func TestUnderALeaderAProvisionalTicketWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	d := s.onDrive("h0", 32<<20)
+	s.start("c0", "h0")
+	s.awaitReady("c0", "h0")
+	job, leader := s.connect("ads").OnHost(s.socket("h0")), s.Node("c0").PID()
+	isGiven := func() bool {
+		s.awaitQuota(job)
+		s.must(syscall.Kill(leader, syscall.SIGSTOP))
+		defer func() { s.must(syscall.Kill(leader, syscall.SIGCONT)) }()
+		d.set(hung)
+		defer d.set(well)
+		cf, _ := job.Register(s.within(time.Second), client.Registration{Provisional: true})
+		return cf.Provisional
+	}
+	if !eventually(30*time.Second, isGiven) {
+		t.Error("each ticket has waited")
 	}
 }

@@ -32,6 +32,8 @@ const (
 	maxNames = 1 << 15
 	// confirmWithin is how long a ticket waits for its caller to say that it has arrived.
 	confirmWithin = 10 * time.Second
+	// commitPatience is how long a registration is left to a leader in reach, before it also goes to the disk.
+	commitPatience = 25 * time.Millisecond
 )
 
 // A Service is one agent's home. It is safe for concurrent use.
@@ -80,7 +82,7 @@ type Coflow struct {
 	stored  bool            // The host's next agent would find it.
 	slotIn  *inheritedQuota // the earlier agent's quota of which it holds a slot, or nil
 	abandon *time.Timer     // nil once it is being redeemed
-	kept    signal          // It is on the disk, or settled.
+	kept    signal          // Its ticket may be used: see startRedeeming.
 	settled signal
 	durable *apiv1.Coflow // the leader's answer, once settled; nil if it has turned the registration down
 }
@@ -182,8 +184,8 @@ func (s *Service) noteName(name uint64) bool {
 // Redeem starts to register a coflow, once its job is sure to have the ticket. A job that has given up on a slow agent may
 // have been refused by the leader since, and must then find no coflow.
 //
-// It reports whether the registration will outlast the job, this agent and a reboot. For that it waits for the disk or the log,
-// whichever is sooner. After false the job must wait for the commit.
+// It reports whether the registration will outlast the job and this agent. With no leader in reach, it first waits for the disk
+// or the log, whichever is sooner. After false the job must wait for the commit.
 func (s *Service) Redeem(ctx context.Context, c *Coflow) bool {
 	s.mu.Lock()
 	s.startRedeeming(c)
@@ -202,7 +204,8 @@ func (c *Coflow) isKept() bool {
 	return c.stored && c.kept.raised && (!c.settled.raised || coflow.ID(c.durable.GetId()) == c.ID)
 }
 
-// startRedeeming is called with the lock held.
+// startRedeeming is called with the lock held. Under a leader the ticket waits for no disk. If the host loses power before either
+// has the registration, the leader knows the ticket by its quota, and fails its coflow with a reason.
 func (s *Service) startRedeeming(c *Coflow) {
 	if c.abandon == nil || !c.abandon.Stop() {
 		return
@@ -210,12 +213,18 @@ func (s *Service) startRedeeming(c *Coflow) {
 	c.abandon = nil
 	s.unsaved[s.hash(c.owner, c.Name)] = c
 	c.stored = s.storeOwed(c)
-	s.syncOwed(c)
+	patience := commitPatience
+	if s.agent.ReachesLeader() {
+		c.kept.raise()
+	} else {
+		patience = 0
+	}
 	_, key := c.core.Ticket()
 	unanswered, answered := context.WithCancel(s.ctx)
-	s.spawn(func() { s.secureRegistration(unanswered, c) })
+	late := time.AfterFunc(patience, func() { s.secureLateRegistration(unanswered, c) })
 	s.spawn(func() {
 		defer answered()
+		defer late.Stop()
 		request, answer := proto.CloneOf(c.owed.Registration), new(apiv1.RegisterResponse)
 		request.KeyProof = key.(trust.QuotaKey).Proof
 		err := s.persist(s.ctx, func(agent *client.Client) error {
@@ -233,6 +242,15 @@ func (s *Service) startRedeeming(c *Coflow) {
 			s.store.remove(owedName(c.ID))
 		}
 	})
+}
+
+func (s *Service) secureLateRegistration(unanswered context.Context, c *Coflow) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.settled.raised {
+		s.syncOwed(c)
+		s.spawn(func() { s.secureRegistration(unanswered, c) })
+	}
 }
 
 func (s *Service) settle(c *Coflow, answer *apiv1.RegisterResponse) {

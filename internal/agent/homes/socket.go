@@ -22,7 +22,7 @@ import (
 //
 //	LeaseQuota                         is answered at once, and only says that registrations will follow
 //	Register                           is answered at once, with a provisional ticket
-//	HandOver                           says that the ticket has arrived, and is answered once its registration is on a disk
+//	HandOver                           says that the ticket has arrived, and is answered at once under a leader, and else after a sync
 //	HandOver, with a seal              is answered once the job may take its coflow for delivered with no leader
 //	Register, with provisional_ticket  is answered once the registration is durable
 //	Seal                               is answered once the seal is stored, and confirms nothing

@@ -28,7 +28,7 @@ func Encode(protocol compat.Protocol, now coflow.Time, command Command) []byte {
 	switch c := command.(type) {
 	case Delegate:
 		out.Kind = &storev1.Command_Delegate{Delegate: &storev1.Delegate{
-			Quota: encodeQuota(c.Quota), Release: convert[uint64](c.Release), Reserve: encodeReserve(c.Reserve),
+			Quota: encodeQuota(c.Quota), Release: convert[uint64](c.Release), Reserve: encodeReserve(c.Reserve), IsFence: c.IsFence,
 		}}
 	case Reserve:
 		out.Kind = &storev1.Command_Reserve{Reserve: encodeReserve(c)}
@@ -126,7 +126,7 @@ func (d *decoder) command(in *storev1.Command) Command {
 		return Redeem(decodeRegister(kind.Redeem))
 	case *storev1.Command_Delegate:
 		c := kind.Delegate
-		return Delegate{Quota: d.quota(c.Quota), Release: convert[coflow.ID](c.Release), Reserve: decodeReserve(c.Reserve)}
+		return Delegate{Quota: d.quota(c.Quota), Release: convert[coflow.ID](c.Release), Reserve: decodeReserve(c.Reserve), IsFence: c.IsFence}
 	case *storev1.Command_Reserve:
 		return decodeReserve(kind.Reserve)
 	case *storev1.Command_Fence:

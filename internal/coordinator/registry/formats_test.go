@@ -92,10 +92,11 @@ func TestFormatsArePinned(t *testing.T) {
 	snapshot := &Snapshot{
 		setup: compattest.Filled[*Setup](), lastID: 1004, reservingTerm: 1005, clock: 1006, closedUpTo: 1007, cutShortUpTo: 1031, absent: compattest.Filled[Absent](),
 		usedBatches: compattest.Filled[[]UsedBatch](), gaps: []Span{{1032, 1033}}, formerPayers: []formerPayer{{1034, "former"}},
-		accounts:  []hostAccount{{wire.AccountName{Agent: 1035, Number: 1036}, 1037, compattest.Filled[[]wire.Used](), true, 1038}},
-		quotas:    []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true}},
-		unsettled: []*record{{Coflow: Coflow{ID: 1029}, live: &liveState{progress: plan.Progress{WithSums: 1030}}}},
-		live:      []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
+		accounts:   []hostAccount{{wire.AccountName{Agent: 1035, Number: 1036}, 1037, compattest.Filled[[]wire.Used](), true, 1038}},
+		quotas:     []Quota{{1017, 1018, 1019, 1020, TokenHash{1}, TokenHash{2}, 1021, coflow.FirstFlows(1022), true, 0}},
+		lostQuotas: []Quota{{First: 1039, Tenant: 1040, Home: 1041, redeemed: coflow.FirstFlows(1042), lostAt: 1043}},
+		unsettled:  []*record{{Coflow: Coflow{ID: 1029}, live: &liveState{progress: plan.Progress{WithSums: 1030}}}},
+		live:       []*record{live}, ended: []*record{{Coflow: Coflow{ID: 1009}}}, fences: compattest.Filled[[]Fence](),
 		starts: compattest.Filled[[]plan.Start](), turnover: 1016, intactFrom: 1010, jobs: []*pastRuns{{1023, 1024, []coflow.Bytes{1025}}},
 		usage: []Usage{{1026, "tenant", "application", 1027}}, archives: []endedRun{{1028, [][]byte{appendEnded(nil, &ended)}}},
 	}

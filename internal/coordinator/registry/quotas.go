@@ -40,6 +40,7 @@ type Quota struct {
 	turnover plan.Turnover  // when it was committed
 	redeemed coflow.FlowSet // IDs, counted from First
 	revived  bool           // It has come from a backup, so its coflows may have had callers and bytes that the log lacks.
+	lostAt   coflow.Time    // See lostquotas.go.
 }
 
 // Delegate ends some of a home's quotas, and gives it a new one of up to Slots if there is room.
@@ -47,12 +48,16 @@ type Delegate struct {
 	Quota   // without First
 	Release []coflow.ID
 	Reserve Reserve // This takes effect first.
+	IsFence bool    // The leader ends the quotas, so their home may have given tickets that the log lacks.
 }
 
 func (d Delegate) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	_, _ = d.Reserve.apply(r, now) // A Reserve cannot fail.
 	for _, first := range d.Release {
 		if i := r.searchQuotas(first); i < len(r.quotas) && r.quotas[i].First == first && r.quotas[i].Home == d.Home && r.quotas[i].Tenant == d.Tenant {
+			if d.IsFence {
+				r.loseQuota(now, r.quotas[i])
+			}
 			r.countSlots(r.quotas[i], -1)
 			r.quotas = slices.Delete(r.quotas, i, i+1)
 		}
@@ -181,11 +186,13 @@ func (r *Registry) dropQuotas(now coflow.Time, c Configure, before *Setup) (void
 	r.quotas = slices.DeleteFunc(r.quotas, func(q Quota) bool {
 		dropped := !r.setup.allows(q) || c.shutsOut(q, before, r.setup)
 		if dropped {
+			r.loseQuota(now, q)
 			r.countSlots(q, -1)
 			voidUpTo = max(r.clock, coflow.Arrival(0).Add(now)).Add(revocationSpread)
 		}
 		return dropped
 	})
+	r.lostQuotas = slices.DeleteFunc(r.lostQuotas, func(q Quota) bool { return r.tenants[q.Tenant] == nil })
 	if r.setup.Protocol() >= compat.Committed {
 		r.closedUpTo = max(r.closedUpTo, voidUpTo)
 	}
@@ -257,7 +264,7 @@ func (seen QuotaAges) Overdue(r *Registry, now coflow.Time) (fences []Delegate) 
 		if since, known := seen[q.First]; !known {
 			seen[q.First] = now
 		} else if now-since >= fenceAfter || q.revived && now-since >= revivedPatience && r.keepsOthersWaiting(q) {
-			fences = append(fences, Delegate{Quota: Quota{Tenant: q.Tenant, Home: q.Home}, Release: []coflow.ID{q.First}})
+			fences = append(fences, Delegate{Quota: Quota{Tenant: q.Tenant, Home: q.Home}, Release: []coflow.ID{q.First}, IsFence: true})
 		}
 	}
 	return fences
@@ -280,7 +287,7 @@ func (r *Registry) keepsOthersWaiting(q Quota) bool {
 func encodeQuota(q Quota) *storev1.Quota {
 	return &storev1.Quota{
 		First: uint64(q.First), Tenant: uint32(q.Tenant), Home: uint32(q.Home), Slots: uint32(q.Slots), Token: q.Token[:], Key: q.Key[:],
-		Turnover: uint64(q.turnover), Redeemed: encodeFlows(q.redeemed), Revived: q.revived,
+		Turnover: uint64(q.turnover), Redeemed: encodeFlows(q.redeemed), Revived: q.revived, LostAt: int64(q.lostAt),
 	}
 }
 
@@ -288,6 +295,6 @@ func (d *decoder) quota(q *storev1.Quota) Quota {
 	return Quota{
 		First: coflow.ID(q.GetFirst()), Tenant: coflow.Tenant(q.GetTenant()), Home: coflow.Host(q.GetHome()), Slots: int(q.GetSlots()),
 		Token: d.token(q.GetToken()), Key: d.token(q.GetKey()), turnover: plan.Turnover(q.GetTurnover()), redeemed: d.flows(q.GetRedeemed()),
-		revived: q.GetRevived(),
+		revived: q.GetRevived(), lostAt: coflow.Time(q.GetLostAt()),
 	}
 }

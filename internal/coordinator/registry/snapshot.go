@@ -18,6 +18,7 @@ type Snapshot struct {
 	setup             *Setup
 	lastID            coflow.ID
 	quotas            []Quota
+	lostQuotas        []Quota
 	clock, closedUpTo coflow.Arrival
 	reservingTerm     uint64
 	live, unsettled   []*record
@@ -45,7 +46,7 @@ func (r *Registry) Snapshot() *Snapshot {
 		setup: r.setup, lastID: r.lastID, reservingTerm: r.reservingTerm,
 		turnover: r.turnover, absent: r.absent,
 		departures: r.departures, clock: r.clock, closedUpTo: r.closedUpTo, cutShortUpTo: r.cutShortUpTo, usage: r.ledger.all(), usedBatches: r.usedBatches,
-		accounts: r.sortedAccounts(), gaps: r.gaps, formerPayers: r.formerPayers,
+		accounts: r.sortedAccounts(), gaps: r.gaps, formerPayers: r.formerPayers, lostQuotas: slices.Clone(r.lostQuotas),
 	}
 	for _, q := range r.quotas {
 		q.redeemed = slices.Clone(q.redeemed)
@@ -87,8 +88,8 @@ func (s *Snapshot) Encode() []byte {
 		Setup: encodeSetup(s.setup), LastId: uint64(s.lastID), Fences: each(s.fences, encodeFence), IntactFrom: uint64(s.intactFrom),
 		ReservingTerm: s.reservingTerm, Quotas: each(s.quotas, encodeQuota), Ended: each(s.ended, encodeRecord), Starts: each(s.starts, encodeStart),
 		Departures: each(s.departures, encodeDeparture), Turnover: uint64(s.turnover), Clock: uint64(s.clock), ClosedUpTo: uint64(s.closedUpTo),
-		CutShortUpTo: uint64(s.cutShortUpTo),
-		Absent:       encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
+		CutShortUpTo: uint64(s.cutShortUpTo), LostQuotas: each(s.lostQuotas, encodeQuota),
+		Absent: encodeAbsent(s.absent), UsedBatches: each(s.usedBatches, encodeUsedBatch),
 		Accounts: each(s.accounts, encodeHostAccount), Gaps: each(s.gaps, encodeSpan), FormerPayers: each(s.formerPayers, encodeFormerPayer),
 	})
 	// Protobuf messages that are laid end to end merge, so the coflows need not all be converted at once. One may have
@@ -114,7 +115,7 @@ func (s *Snapshot) Encode() []byte {
 
 // estimateSize errs on the high side, since growing the buffer would take as much memory again.
 func (s *Snapshot) estimateSize() int {
-	size := 256*(len(s.setup.Hosts)+len(s.setup.Tenants)+len(s.quotas)) + 64*(len(s.jobs)+len(s.usage))
+	size := 256*(len(s.setup.Hosts)+len(s.setup.Tenants)+len(s.quotas)+len(s.lostQuotas)) + 64*(len(s.jobs)+len(s.usage))
 	for _, c := range slices.Concat(s.live, s.unsettled) {
 		size += 256 + len(c.Name) + len(c.Job)
 		if l := c.live; l != nil {
@@ -151,7 +152,7 @@ func Restore(data []byte) (*Registry, error) {
 		}
 	}
 	r.departures, r.absent, r.usedBatches = s.departures, s.absent, s.usedBatches
-	r.gaps, r.formerPayers = s.gaps, s.formerPayers
+	r.gaps, r.formerPayers, r.lostQuotas = s.gaps, s.formerPayers, s.lostQuotas
 	for _, a := range s.accounts {
 		r.accounts[a.host] = a
 	}
@@ -264,7 +265,7 @@ func decodeSnapshot(data []byte) (*Snapshot, error) {
 	s := &Snapshot{
 		setup: d.setup(in.Setup), lastID: coflow.ID(in.LastId), fences: each(in.Fences, decodeFence),
 		live: each(in.Live, d.record), unsettled: each(in.Unsettled, d.record), ended: each(in.Ended, d.record), intactFrom: coflow.ID(in.IntactFrom),
-		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), starts: each(in.Starts, decodeStart),
+		reservingTerm: in.ReservingTerm, quotas: each(in.Quotas, d.quota), lostQuotas: each(in.LostQuotas, d.quota), starts: each(in.Starts, decodeStart),
 		departures: each(in.Departures, decodeDeparture), turnover: plan.Turnover(in.Turnover), absent: decodeAbsent(in.Absent),
 		clock: coflow.Arrival(in.Clock), closedUpTo: coflow.Arrival(in.ClosedUpTo), cutShortUpTo: coflow.ID(in.CutShortUpTo), jobs: each(in.Jobs, decodePastRuns),
 		usage: each(in.Usage, decodeUsage), usedBatches: each(in.UsedBatches, decodeUsedBatch), archives: each(in.Archives, decodeEndedRun),

@@ -159,6 +159,12 @@ func (c *Client) Leader() string {
 	return ""
 }
 
+// ReachesLeader is like Leader, but also asks the kernel, since the connection's reader may be behind.
+func (c *Client) ReachesLeader() bool {
+	s := c.leader.Load()
+	return s != nil && !hasHungUp(s.conn.NetConn())
+}
+
 // Connected counts the members that have accepted this agent.
 func (c *Client) Connected() int { return int(c.connected.Load()) }
 

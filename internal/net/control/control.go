@@ -27,6 +27,7 @@ package control
 import (
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/net/wire"
@@ -96,6 +97,16 @@ func reuse(buf []byte) []byte {
 		return nil
 	}
 	return buf[:0]
+}
+
+// hasHungUp reports whether a connection has been closed or broken, even if some of it is unread.
+func hasHungUp(conn net.Conn) (hungUp bool) {
+	tcp, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	socket, err := tcp.SyscallConn()
+	return err != nil || socket.Control(func(fd uintptr) { hungUp = pollHangUp(fd) }) != nil || hungUp
 }
 
 // detectBrokenPath turns on TCP keep-alives, and has the kernel break a connection whose peer acknowledges nothing for

@@ -80,3 +80,9 @@ func acknowledgeNow(fd int) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
 		uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
+
+func pollHangUp(fd uintptr) bool {
+	watched, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return watched.Revents != 0
+}

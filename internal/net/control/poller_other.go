@@ -55,3 +55,5 @@ func sleepBriefly(d time.Duration) { time.Sleep(d) }
 func setUserTimeout(uintptr, time.Duration) {}
 
 func acknowledgeNow(int) {}
+
+func pollHangUp(uintptr) bool { return false }

@@ -16,3 +16,5 @@ Quotas stay in memory. One that is known only from the disk is left to its fence
 **Cost.** One sync before each provisional ticket. We found no sound way to keep it off an engine's path.
 
 **What is left.** A ticket of which no leader hears before its quota is fenced. `TestATicketOutlastsTheDiskOfAHostThatIsAlone` shows one such case, and is expected to fail.
+
+**Later.** [The quota is the ticket's record](../../decisions/the-quota-is-the-tickets-record.md) took the sync off the path under a leader, and gave such a ticket a reason once its quota has ended. That test still fails, since it asks at once.
