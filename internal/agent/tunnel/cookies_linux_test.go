@@ -147,13 +147,21 @@ func TestRepeatedHandshakesFailNoCoflow(t *testing.T) {
 		}
 	}()
 	entrance := b.open(b.request())
-	b.atPort(entrance, func(fd int) { b.check(unix.Listen(fd, 2)) })
+	const backlog = 2 // The kernel lets one more wait.
+	b.atPort(entrance, func(fd int) { b.check(unix.Listen(fd, backlog)) })
 	var late sync.WaitGroup
 	b.whilePaused(func() {
 		b.uploadInHandshake(entrance.Address)
-		for range 4 {
-			late.Go(func() { b.check(must(net.Dial("tcp", entrance.Address)).Close()) })
-		}
+		b.atPort(entrance, func(fd int) {
+			// Handshakes that overlap would get cookies, and a port never takes a cookie's client that has closed before it found room.
+			for i := range uint32(4) {
+				late.Go(func() { b.check(must(net.Dial("tcp", entrance.Address)).Close()) })
+				b.await("the client joined the backlog, or that was full", func() bool {
+					waiting := must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).Unacked
+					return waiting > min(i, backlog)
+				})
+			}
+		})
 		time.Sleep(1200 * time.Millisecond)
 	})
 	late.Wait()

@@ -155,6 +155,7 @@ func (b *testbed) expect(t *tunnel.Tunnel, kind tunnel.Kind, code tunnel.Code) {
 			}
 			return
 		}
+		b.Logf("before a %s event came %+v", kind, event)
 	}
 }
 
