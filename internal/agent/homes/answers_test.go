@@ -17,24 +17,13 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/net/rpc"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // takeTicket asks the home for a ticket, and never says that it has arrived.
 func (b *testbed) takeTicket(token string) string {
-	conn := must(net.Dial("unix", wire.HomeSocket(b.Socket(0))))
-	defer conn.Close()
-	reply := must(rpc.NewClient(b.ctx, conn, time.Minute).Call(b.ctx, nil, wire.Call{
-		Path:    apiv1.CoflowServiceRegisterProcedure,
-		Headers: []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + token}},
-		Body:    must(proto.Marshal(&apiv1.RegisterRequest{Name: "unconfirmed", Provisional: true})),
-	}))
-	admitted := new(apiv1.RegisterResponse)
-	b.check(proto.Unmarshal(reply.Body, admitted))
-	return admitted.Coflow.GetTicket()
+	return b.registerAtHome(token, &apiv1.RegisterRequest{Name: "unconfirmed", Provisional: true}).GetTicket()
 }
 
 // recordOf returns the file in which the home keeps a registration.

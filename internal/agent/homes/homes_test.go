@@ -14,12 +14,17 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shufflefair/shufflefair/client"
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
+	"github.com/shufflefair/shufflefair/internal/net/rpc"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
+	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 func TestMain(m *testing.M) {
@@ -44,15 +49,42 @@ type testbed struct {
 
 func withAPI(c *config.Cluster) { c.TunnelPorts = []config.PortRange{{First: 9000, Last: 9000}} }
 
-// newTestbed returns once the home has a quota.
+// newTestbed returns once the home has a quota, all of whose slots are free.
 func newTestbed(t *testing.T, tenants ...config.Tenant) *testbed {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	b := &testbed{Cluster: cluster.ForTest(t, cluster.Options{Hosts: 3, Faulty: true, Tenants: tenants, Edit: withAPI}), t: t, ctx: ctx}
 	b.job, b.from, b.to = b.Client(cluster.DefaultTenant, 0), b.Client(cluster.DefaultTenant, 1), b.Client(cluster.DefaultTenant, 2)
-	b.awaitQuota(b.job)
+	b.awaitFreeQuota()
 	return b
+}
+
+// awaitFreeQuota asks the home itself. A client can leave a slot taken: it gives up on a home that is slow, and it can see
+// a coflow end before the home has heard of the registration.
+func (b *testbed) awaitFreeQuota() {
+	token, request := b.Secrets.TenantTokens[cluster.DefaultTenant], &apiv1.RegisterRequest{Provisional: true}
+	for try := 0; request.ProvisionalTicket == ""; try++ {
+		time.Sleep(20 * time.Millisecond)
+		request.Name = fmt.Sprint("first-", try) // The home admits no name twice.
+		request.ProvisionalTicket = b.registerAtHome(token, request).GetTicket()
+	}
+	durable := b.registerAtHome(token, request)
+	must(b.job.SealAndWait(b.ctx, client.ID(durable.GetId()), client.FirstFlows(0)))
+}
+
+// registerAtHome waits for the home's answer, however long that takes. It returns nil for a refusal.
+func (b *testbed) registerAtHome(token string, request *apiv1.RegisterRequest) *apiv1.Coflow {
+	conn := must(net.Dial("unix", wire.HomeSocket(b.Socket(0))))
+	defer conn.Close()
+	reply := must(rpc.NewClient(b.ctx, conn, time.Minute).Call(b.ctx, nil, wire.Call{
+		Path:    apiv1.CoflowServiceRegisterProcedure,
+		Headers: []wire.CallHeader{rpc.Protobuf, {Name: "Authorization", Value: "Bearer " + token}},
+		Body:    must(proto.Marshal(request)),
+	}))
+	answer := new(apiv1.RegisterResponse)
+	b.check(proto.Unmarshal(reply.Body, answer))
+	return answer.Coflow
 }
 
 func (b *testbed) awaitQuota(job *client.Client) (ticket string) {
