@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
@@ -431,9 +432,17 @@ func TestFloodsOfConnections(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				const logged = "closed the oldest of too many connections"
 				before := strings.Count(s.logs(), logged)
+				var flood errgroup.Group // One by one, on crowded cores, the first would time out before the last had come.
 				for range 2 * connlimit.MaxAnonymous {
-					dial(t, "tcp", address)
+					flood.Go(func() error {
+						conn, err := net.Dial("tcp", address)
+						if err == nil {
+							t.Cleanup(func() { conn.Close() })
+						}
+						return err
+					})
 				}
+				check(t, flood.Wait())
 				eventually(t, func() error {
 					if strings.Count(s.logs(), logged) == before {
 						return errors.New("no connection was pushed out")
