@@ -236,13 +236,18 @@ func TestOnlyTheCountsThatASilentHostMayHaveAreWithheldInLaterTerms(t *testing.T
 	for i := range c.Members {
 		must(0, c.Restart(i))(t)
 	}
-	var newer client.Coflow
-	eventually(t, "a failover from a leader that vouched", func() bool {
-		newer = must(job.Register(patient(t), client.Registration{}))(t)
-		return failOverFromACurrentLeader(t, c)
+	eventually(t, "a failover from a leader that vouched", func() (shown bool) {
+		newer := must(job.Register(patient(t), client.Registration{}))(t)
+		if !failOverFromACurrentLeader(t, c) {
+			return false
+		}
+		awaitSilence(t, c, silent.Host())
+		eventually(t, "a count", func() bool { // After a further election, from a leader that had yet to vouch, there must be none.
+			shown = !isWithheld(t, must(job.Get(patient(t), newer.ID))(t))
+			return shown || !c.Members[c.Leader(t)].TrustsItsPredecessor()
+		})
+		return shown
 	})
-	awaitSilence(t, c, silent.Host())
-	awaitCount(t, func() (client.Coflow, error) { return job.Get(patient(t), newer.ID) })
 	if shown := must(job.Get(patient(t), older.ID))(t); !isWithheld(t, shown) {
 		t.Errorf("it shows a count of %d, which it cannot know", shown.Service)
 	}

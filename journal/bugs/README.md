@@ -969,6 +969,10 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [The audit's search was timed by the wall clock](tests/a-search-was-timed-by-the-wall-clock.md)
 - 2027-01-10 [Stages of CI under stolen time](tests/stages-under-stolen-time.md)
 - 2027-01-10 [Tests in place on stolen cores](tests/tests-on-stolen-cores.md)
+- 2027-01-10 [A test's dials overlapped, and one got a cookie](tests/a-tests-dials-overlapped-and-got-a-cookie.md)
+- 2027-01-10 [A test's first registration kept its slot](tests/a-tests-first-registration-kept-its-slot.md)
+- 2027-01-10 [A test's flood was too slow to reach the bound](tests/a-tests-flood-was-too-slow.md)
+- 2027-01-10 [A second election undid a test's failover](tests/a-second-election-undid-a-tests-failover.md)
 
 ## The operator's tools
 
