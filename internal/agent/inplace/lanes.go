@@ -109,14 +109,16 @@ func (t *tenure) DateGrants(dates []lane.Dated, n coflow.Bytes) []lane.Dated {
 
 func (t *tenure) Signal() string { return t.claim.conn.Signal() }
 
-func (t *tenure) Hear(signal string) {
+func (t *tenure) Hear(signal string) (isNews bool) {
 	c := t.claim.conn
-	if c.Hear(signal) && c.InBand() {
+	isNews = c.Hear(signal)
+	if isNews && c.InBand() {
 		c.inject(pingPeer) // The kernels' own signals may no longer get through.
 	}
 	if c.obstructed { // No packet shows what has arrived.
 		c.Refresh()
 	}
+	return isNews
 }
 
 // assignLanes gives each lane to the oldest flow that has bytes to come, and has the core look at both.

@@ -84,10 +84,12 @@ func (t *tenure) SetTerms(terms lane.Terms) {
 
 func (t *tenure) Signal() string { return t.socket.compose().encode() }
 
-func (t *tenure) Hear(text string) {
-	if t.machine.hearSignal(t.socket, decodeSignal(text)) && t.socket.inBand {
+func (t *tenure) Hear(text string) (isNews bool) {
+	isNews = t.machine.hearSignal(t.socket, decodeSignal(text))
+	if isNews && t.socket.inBand {
 		t.machine.prompt(t.socket, ping)
 	}
+	return isNews
 }
 
 // Met implements host.MeetListener.

@@ -46,6 +46,9 @@ func (f *Flow) Reserved() coflow.Bytes { return min(f.ours, f.theirs) }
 // InSlice reports whether the flow's next bytes are reserved on both ports.
 func (f *Flow) InSlice() bool { return f.state.Reserved }
 
+// UsesSlice reports whether a flow's tenant has lately had bytes reserved on this port, or for it. Only then do its shares matter.
+func (g *Gate) UsesSlice(now coflow.Time, f *Flow) bool { return now < f.coflow.tenant.reservesUntil }
+
 // Unmatched reports whether this port has reserved bytes that have yet to pass, and the other has not.
 func (f *Flow) Unmatched() bool { return f.ours > max(f.theirs, f.moved) }
 
@@ -70,6 +73,7 @@ func (g *Gate) Hear(now coflow.Time, f *Flow, reserved coflow.Bytes, share coflo
 
 // match follows a new reservation by either port, and starts the flow's virtual clock if it was not in the slice.
 func (g *Gate) match(now coflow.Time, f *Flow) {
+	f.coflow.tenant.reservesUntil = now + sliceMemory
 	if !f.state.Reserved {
 		f.matchedAt = now
 		f.state.VirtualClock = now

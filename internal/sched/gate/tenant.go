@@ -42,7 +42,8 @@ type tenant struct {
 	backlog     []*Flow     // during a review
 	uplink      uplinkAccount
 
-	dueThere coflow.Rate // the sum of what its flows' other ports had advertised at the last review
+	dueThere      coflow.Rate // the sum of what its flows' other ports had advertised at the last review
+	reservesUntil coflow.Time // See UsesSlice.
 
 	largeProbes pifo   // one flow of each coflow that waits for the grant of one
 	probeTurn   uint64 // when it last had its turn at those

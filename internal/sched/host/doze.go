@@ -40,7 +40,7 @@ func (p *lanePort) dozeIfIdle(now coflow.Time, f *flow) {
 	l := f.lane
 	switch {
 	case !f.usesLane() || !l.InBand || f.activity != inactive || f.ready > f.offset || f.stalled || f.missing || now-f.movedAt < dozeAfter:
-	case l.owed > 0 || l.unit.at != 0 || l.kept > l.allowed:
+	case f.side == coflow.Egress && l.Own != l.announced || l.unit.at != 0 || l.kept > l.allowed:
 	case l.tier == noStanding:
 		f.doze = dozing
 	default:

@@ -20,6 +20,7 @@ type testLane struct {
 	returned coflow.Bytes
 	cut      bool // TCP sends nothing
 	noBand   bool // the cores must relay its signals
+	isNews   bool // its sender has missed each signal that is relayed
 	heard    string
 	out      *Outbound
 	in       *Inbound
@@ -60,10 +61,11 @@ func (*testLane) DateGrants(dates []lane.Dated, n coflow.Bytes) []lane.Dated {
 func (*testLane) SetTerms(lane.Terms) {}
 func (e testLaneEnd) Signal() string  { return fmt.Sprint(e.side, " with key ", e.Key) }
 
-func (e testLaneEnd) Hear(signal string) {
+func (e testLaneEnd) Hear(signal string) bool {
 	if e.side == coflow.Ingress {
 		e.heard = signal
 	}
+	return e.isNews && e.side == coflow.Egress
 }
 
 // send sends whole segments, or all that is ready.

@@ -198,6 +198,9 @@ func (p *hostPort) needsPing(now coflow.Time, f *flow) bool {
 	if f.unwatched() || f.mustNoticePause() {
 		return f.peer.Quiet(now)
 	}
+	if f.lane != nil && !p.gate.UsesSlice(now, &f.gated) { // It is left to the port's ration.
+		return false
+	}
 	return f.backlogged() && f.readerState == reading && p.terms.Rules().Promises() && f.peer.NeedsPing(now)
 }
 

@@ -129,9 +129,9 @@ type Lane interface {
 	// on its way becomes void.
 	Return(to coflow.Bytes) coflow.Bytes
 	SetTerms(Terms)
-	// Signal returns what the kernel would tell the other end now, and Hear takes that there.
+	// Signal returns what the kernel would tell the other end now, and Hear takes that there, and reports whether it was news.
 	Signal() string
-	Hear(signal string)
+	Hear(signal string) bool
 }
 
 // A Timed lane knows when its bytes left.
