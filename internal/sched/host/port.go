@@ -6,6 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/health"
 	"github.com/shufflefair/shufflefair/internal/sched/host/lease"
 	"github.com/shufflefair/shufflefair/internal/sched/host/paths"
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
@@ -42,6 +43,23 @@ func newHostPort(side coflow.Side, g *gate.Gate, c *Config, terms *lease.Terms, 
 		side: side, gate: g, window: window{gate: g, terms: terms, outside: &table.Outside},
 		config: c, terms: terms, paths: table, coflows: coflows, counts: counts,
 	}
+}
+
+// wakesBy is when the host must next run, so that it notices its own pauses while flows wait. Short ones hardly hold up lanes.
+// The time is rounded, so that a busy host seldom has to set its alarm again.
+func (p *hostPort) wakesBy(now coflow.Time) coflow.Time {
+	switch {
+	case !p.gate.Backlogged():
+		return coflow.Never
+	case p.isUnhurried():
+		return (now + laneSleep).Truncate(health.MaxSleep / 2)
+	}
+	return (now + health.MaxSleep).Truncate(health.MaxSleep / 2)
+}
+
+// isUnhurried reports whether only lanes wait, on clear paths. The kernel wakes the core for all that those need at once.
+func (p *hostPort) isUnhurried() bool {
+	return p.backlogs[streamBacklog] == 0 && p.gate.CongestedFlows() == 0
 }
 
 // join brings a flow to the gate.
