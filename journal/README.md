@@ -91,6 +91,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md), off by default
 - 2027-01-10 [What a grant costs an agent in place](decisions/what-a-grant-costs.md)
 - 2027-01-10 [A host that cannot fill its port](decisions/a-host-that-cannot-fill-its-port.md)
+- 2027-01-10 [Parked lanes](decisions/parked-lanes.md)
 
 ### Agents, streams, tunnels and engines
 
