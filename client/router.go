@@ -153,7 +153,7 @@ func (r *router) connect(address string) (*rpc.Client, error) {
 	if tcp, is := raw.(*net.TCPConn); is {
 		_ = tcp.SetLinger(0)
 	}
-	conn := tls.Client(raw, r.tlsConfig)
+	conn := tls.Client(sock.Direct(raw), r.tlsConfig)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err

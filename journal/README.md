@@ -161,6 +161,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [A new leader knows, or waits](decisions/a-new-leader-knows-or-waits.md): **superseded**
 - 2027-01-10 [Saved means the log, or two disks](decisions/saved-means-the-log-or-two-disks.md)
 - 2027-01-10 [The quota is the ticket's record](decisions/the-quota-is-the-tickets-record.md)
+- 2027-01-10 [What the control plane costs](decisions/what-the-control-plane-costs.md)
 
 ### The coordinators
 

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
 	"github.com/shufflefair/shufflefair/internal/consensus/replica"
 	"github.com/shufflefair/shufflefair/internal/net/connlimit"
+	"github.com/shufflefair/shufflefair/internal/net/sock"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
 )
 
@@ -38,7 +39,7 @@ func (c *Coordinator) dialMember(ctx context.Context, to replica.Member, protoco
 	}
 	security := c.node.Trust.CoordinatorTLS(to.Name)
 	security.NextProtos = []string{protocol}
-	conn := tls.Client(raw, security)
+	conn := tls.Client(sock.Direct(raw), security)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		if errors.Is(err, trust.ErrImpostor) {
 			c.api.limiter.Refuse("refused a peer that is not the member it should be", to.Address, err)
@@ -77,7 +78,7 @@ func (c *Coordinator) splitMemberPort(port net.Listener) (forRaft, forAPI, forRe
 	admit := func(raw net.Conn, slot *connlimit.Slot) {
 		ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 		defer cancel()
-		conn := tls.Server(raw, security)
+		conn := tls.Server(sock.Direct(raw), security)
 		err := conn.HandshakeContext(ctx)
 		slot.Release()
 		if err != nil && c.ctx.Err() == nil {

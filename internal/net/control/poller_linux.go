@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"os"
 	"time"
 	"unsafe"
@@ -9,8 +10,12 @@ import (
 )
 
 // A poller says which sockets have something to read. It is level-triggered: it names a socket until that has been read.
+//
+// Its reader waits in the runtime's own poller, since a thread that blocks keeps the runtime's monitor awake. But that poller would
+// wake a thread for each message, also while the reader is busy. So it watches a bell, which rings once each time that it is set.
 type poller struct {
 	fd     int
+	bell   *os.File // another epoll, which holds only fd
 	events [hostsPerShard]unix.EpollEvent
 	ready  []int
 }
@@ -20,7 +25,25 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	return &poller{fd: fd}, nil
+	bell, err := newBell(fd)
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, err
+	}
+	return &poller{fd: fd, bell: bell}, nil
+}
+
+func newBell(watched int) (*os.File, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	err = errors.Join(unix.SetNonblock(fd, true), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, watched, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	bell := os.NewFile(uintptr(fd), "bell")
+	if err = errors.Join(err, bell.SetReadDeadline(time.Time{})); err != nil { // That fails unless the runtime watches it.
+		return nil, errors.Join(err, bell.Close())
+	}
+	return bell, nil
 }
 
 func (p *poller) add(fd int) error {
@@ -29,20 +52,49 @@ func (p *poller) add(fd int) error {
 
 func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
 
-func (p *poller) close() { _ = unix.Close(p.fd) }
+func (p *poller) close() {
+	_ = p.bell.Close()
+	_ = unix.Close(p.fd)
+}
 
-// wait first looks without blocking, which a busy reader never needs to do. See transfer for what the runtime would add.
-func (p *poller) wait(timeout time.Duration) []int {
-	found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
-	n := int(found)
-	if errno != 0 || n == 0 {
-		n, _ = unix.EpollWait(p.fd, p.events[:], int(timeout.Milliseconds())) // It fails only when interrupted.
-	}
+// interrupt ends the present wait, and all later ones.
+func (p *poller) interrupt() { _ = p.bell.SetReadDeadline(time.Unix(1, 0)) }
+
+func (p *poller) wait() []int {
+	var n int
+	var isSet bool
+	raw, _ := p.bell.SyscallConn() // It fails only for a nil file.
+	_ = raw.Read(func(bell uintptr) (done bool) {
+		if isSet {
+			takeEvents(bell, p.events[:1]) // It goes on ringing until that is taken.
+		}
+		n = takeEvents(uintptr(p.fd), p.events[:])
+		isSet = n == 0
+		if isSet {
+			p.setBell(bell)
+		}
+		return n > 0
+	})
 	p.ready = p.ready[:0]
 	for i := range n {
 		p.ready = append(p.ready, int(p.events[i].Fd))
 	}
 	return p.ready
+}
+
+// setBell has it ring at once if something has come meanwhile.
+func (p *poller) setBell(bell uintptr) {
+	once := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, bell, unix.EPOLL_CTL_MOD, uintptr(p.fd), uintptr(unsafe.Pointer(&once)), 0, 0)
+}
+
+// takeEvents does not block. See transfer for what the runtime would add.
+func takeEvents(epoll uintptr, into []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(unsafe.SliceData(into))), uintptr(len(into)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }
 
 func readNow(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p) }

@@ -33,7 +33,11 @@ func (p *poller) remove(fd int) {
 
 func (p *poller) close() {}
 
-func (p *poller) wait(timeout time.Duration) (ready []int) {
+// interrupt need do nothing, since each wait is brief.
+func (p *poller) interrupt() {}
+
+func (p *poller) wait() (ready []int) {
+	const timeout = 100 * time.Millisecond
 	p.mu.Lock()
 	watched := slices.Clone(p.watched)
 	p.mu.Unlock()

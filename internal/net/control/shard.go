@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -33,7 +34,6 @@ const (
 	ackPairWithin = 30 * time.Millisecond
 
 	retryWrite = 5 * time.Millisecond
-	checkStop  = 100 * time.Millisecond
 )
 
 // An agentConn is one connection from a host.
@@ -145,6 +145,7 @@ func (sh *shard) drop(a *agentConn) {
 // read serves the shard's sockets in rounds until the server stops. Each round reads every socket that is ready.
 func (sh *shard) read() {
 	defer sh.stop()
+	defer context.AfterFunc(sh.server.ctx, sh.poller.interrupt)()
 	var ready []*agentConn
 	rounds := clock.Pacer{Burst: roundBurst}
 	for sh.server.ctx.Err() == nil {
@@ -152,7 +153,7 @@ func (sh *shard) read() {
 		if wait := rounds.Take(clock.Now()); wait > 0 {
 			sleepBriefly(wait)
 		}
-		fds := sh.poller.wait(checkStop)
+		fds := sh.poller.wait()
 		ready = ready[:0]
 		sh.mu.Lock()
 		for _, fd := range fds {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Period is how often Plan must be called.
+	// Period is how often Plan must be called while something is Due.
 	Period = 2 * time.Millisecond
 	// shards is the least number of coflow shards, and also of host shards. It is doubled until each has at most hostsPerShard.
 	shards, maxShards = 8, 64
@@ -267,6 +267,32 @@ func (p *Planner) Plan(now coflow.Time, emit func(*wire.Lease)) {
 		p.reviewConnections(now)
 	}
 	p.emitLeases(now, emit)
+}
+
+// manyDue leases in one shard take longer to look through than a plan that finds none of them due.
+const manyDue = 64
+
+// Due returns a time before which Plan would do nothing, unless another method is called first.
+func (p *Planner) Due() coflow.Time {
+	due := min(p.nextHousekeeping, p.nextRates, p.nextMissing, p.nextUplinks, p.nextReview)
+	hasUpdates := func(updates []update) bool { return len(updates) > 0 }
+	for _, s := range p.hostShards {
+		if len(s.due) >= manyDue {
+			return p.plannedAt
+		}
+		for _, scheduled := range s.due {
+			due = min(due, scheduled.due)
+		}
+		if s.withMoreSeals != nil {
+			due = min(due, s.nextExtraLease)
+		}
+	}
+	for _, s := range p.coflowShards {
+		if len(s.toScore)+len(s.sealed)+len(s.ended) > 0 || slices.ContainsFunc(s.updates, hasUpdates) {
+			return p.plannedAt
+		}
+	}
+	return due
 }
 
 // emitLeases is the host shards' turn.
