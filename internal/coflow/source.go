@@ -17,8 +17,11 @@ const FirstListed, endListed ID = 7 << 50, 1 << 53
 type Source struct {
 	Tenant      Tenant `json:",omitempty"`
 	Application string `json:",omitempty"` // a workload, a control group or a Unix user, named alike on all hosts
-	Ports       string `json:",omitempty"` // the entry of unclaimed_ports that has the server's port, or "external"
+	Ports       string `json:",omitempty"` // the entry of unclaimed_ports that has the server's port, or ExternalPorts
 }
+
+// ExternalPorts stands for all servers that have no agent.
+const ExternalPorts = "external"
 
 // MaxApplication is the most bytes in the name of a Source's application.
 const MaxApplication = 64

@@ -26,12 +26,11 @@ const (
 
 // An amendment is a change of an ended coflow that the history has yet to take.
 type amendment struct {
-	was, is registry.Coflow
-	dueAt   coflow.Time
+	is        registry.Coflow // It has not ended if the log has forgotten it, and only its name is new.
+	dueAt     coflow.Time
+	isRenamed bool
+	isRecheck bool // Nothing is known to have changed, but an earlier leader may have left a change undone.
 }
-
-// isRecheck reports whether nothing is known to have changed, but an earlier leader may have left a change undone.
-func (a *amendment) isRecheck() bool { return a.was == a.is }
 
 // amendments have at most one for each coflow.
 type amendments map[coflow.ID]*amendment
@@ -42,8 +41,15 @@ func (all amendments) add(a *amendment) {
 	switch {
 	case earlier == nil && len(all) < maxAmendments:
 		all[a.is.ID] = a
-	case earlier != nil && !a.isRecheck():
+	case earlier == nil || a.isRecheck:
+	case !a.is.State.Ended():
+		earlier.is.Name, earlier.is.Job = a.is.Name, a.is.Job
+	default:
+		if registry.IsAdopted(a.is) { // The count of a forgotten coflow has only that name.
+			a.is.Name, a.is.Job = earlier.is.Name, earlier.is.Job
+		}
 		earlier.is, earlier.dueAt = a.is, min(earlier.dueAt, a.dueAt)
+		earlier.isRenamed, earlier.isRecheck = earlier.isRenamed || a.isRenamed, false
 	}
 }
 
@@ -53,6 +59,14 @@ func (n *networkTimes) amend(a *amendment) {
 		n.amendments = amendments{}
 	}
 	n.amendments.add(a)
+}
+
+// nameForgotten gives the history the name of an adopted coflow that the log has forgotten. Its record may take some rounds yet.
+func (n *networkTimes) nameForgotten(reg registry.Register) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	is := registry.Coflow{ID: reg.ID, Tenant: reg.Tenant, Name: reg.Name, Job: reg.Job}
+	n.amend(&amendment{is: is, dueAt: clock.Now() + (2+maxPutOff)*survey.Period})
 }
 
 func (n *networkTimes) takeAmendments() amendments {
@@ -72,14 +86,11 @@ func (t *term) amendRecords() {
 			waiting.add(a)
 		}
 		for _, group := range waiting.dueGroups(clock.Now()) {
-			left, err := t.amendGroup(group)
-			if err != nil { // The store logs its own problems, and the next round tries again.
+			if t.amendGroup(group) != nil { // The store logs its own problems, and the next round tries again.
 				break
 			}
 			for _, a := range group {
-				if !left[a.is.ID] {
-					delete(waiting, a.is.ID)
-				}
+				delete(waiting, a.is.ID)
 			}
 		}
 	}
@@ -90,15 +101,19 @@ func (all amendments) dueGroups(now coflow.Time) [][]*amendment {
 	type key struct {
 		tenant coflow.Tenant
 		span   coflow.Time
+		alone  coflow.ID // of a coflow whose end is not known
 	}
 	groups, waited := map[key][]*amendment{}, map[key]coflow.Time{}
 	for _, a := range all {
 		if a.dueAt > now {
 			continue
 		}
-		k := key{a.is.Tenant, a.is.EndedAt / amendedSpan}
+		k := key{tenant: a.is.Tenant, span: a.is.EndedAt / amendedSpan}
+		if !a.is.State.Ended() {
+			k.alone = a.is.ID
+		}
 		groups[k] = append(groups[k], a)
-		if !a.isRecheck() {
+		if !a.isRecheck {
 			waited[k] = max(waited[k], now-a.dueAt)
 		}
 	}
@@ -110,35 +125,26 @@ func (all amendments) dueGroups(now coflow.Time) [][]*amendment {
 	return due
 }
 
-// amendGroup returns the coflows that must be tried again.
-func (t *term) amendGroup(group []*amendment) (left map[coflow.ID]bool, err error) {
+func (t *term) amendGroup(group []*amendment) (err error) {
 	c := &t.chronicle
-	var all []history.Amendment
+	var all, late []*history.Record
 	for _, a := range group {
 		is := t.recordOf(endedTime{coflow: a.is, spent: c.tinyTime(a.is.ID)})
-		if a.isRecheck() {
-			all = append(all, history.Amendment{Was: is, Is: is})
-		} else {
-			all = append(all, history.Amendment{Was: t.recordOf(endedTime{coflow: a.was}), Is: is})
-		}
+		is.Late = a.isRenamed
+		all = append(all, is)
 	}
 	c.mu.Lock()
 	own := c.scribe.Unwritten()
 	c.mu.Unlock()
-	records, again, waitsForSums, err := t.records.Amend(t.ctx, all, own)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if waitsForSums {
-		c.scribe.CloseSums()
+	if group[0].is.State.Ended() {
+		late, err = t.records.Amend(t.ctx, all, own)
+	} else {
+		late, err = t.records.Rename(t.ctx, all[0], own)
 	}
-	if len(records) > 0 {
-		if parcel := c.scribe.Write(wallTime(), records, t.ctx.Err() != nil); parcel != nil {
-			t.records.Offer(parcel)
-		}
+	if len(late) > 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		t.writeRecords(late, t.ctx.Err() != nil)
 	}
-	left = map[coflow.ID]bool{}
-	for _, a := range again {
-		left[coflow.ID(a.Is.Id)] = true
-	}
-	return left, err
+	return err
 }

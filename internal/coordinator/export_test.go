@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
@@ -123,4 +124,18 @@ func (c *Coordinator) Searchers() (n int) {
 		n++
 	}
 	return n
+}
+
+// WatchChronicle returns what waits for this term's last records, and tells up to when their stream vouches. It is the zero time
+// if the member does not lead.
+func (c *Coordinator) WatchChronicle() func() time.Time {
+	t := c.leading()
+	return func() time.Time {
+		if t == nil {
+			return time.Time{}
+		}
+		t.workers.Wait()
+		parcel := t.chronicle.scribe.Write(wallTime()-time.Minute/2, nil, true) // An earlier time adds only a microsecond.
+		return time.Unix(0, parcel.GetSpan().GetUntil())
+	}
 }

@@ -38,10 +38,10 @@ func (i *inferrer) record(reports []*wire.Report) {
 	}
 }
 
-func (i *inferrer) review() (ended []inferred.Coflow) {
+func (i *inferrer) review(now coflow.Time) (ended []inferred.Coflow) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return i.book.Review(clock.Now())
+	return i.book.Review(now)
 }
 
 func (i *inferrer) find(most int, wanted func(*inferred.Coflow) bool) []inferred.Coflow {

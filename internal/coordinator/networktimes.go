@@ -32,6 +32,7 @@ type endedTime struct {
 	spent     plan.NetworkTime
 	waits     []history.PortWait
 	recovered bool // It has ended under an earlier leader.
+	hurried   bool // The term has ended before its last rows had time to come.
 	unsettled bool // Its count may rise.
 	unplanned bool // The planner has yet to say what it knew.
 	putOff    int  // for how many rounds
@@ -75,12 +76,14 @@ func (n *networkTimes) chronicle(was, is registry.Coflow, isSettled bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	isEnding := !was.State.Ended()
-	if e := n.find(is.ID, isEnding); e != nil {
+	e := n.find(is.ID, isEnding)
+	if e != nil {
 		e.coflow, e.unsettled = is, !isSettled
 		e.recovered, e.unplanned = e.recovered && !isEnding, e.unplanned || isEnding
-	} else if was != is {
-		a := &amendment{was: was, is: is, dueAt: clock.Now()}
-		if !isSettled && was.Name == is.Name && history.IsLarge(was.Service) == history.IsLarge(is.Service) {
+	}
+	if was != is && (e == nil || e.recovered) {
+		a := &amendment{is: is, dueAt: clock.Now(), isRenamed: was.Name != is.Name}
+		if !isSettled && !a.isRenamed && history.IsLarge(was.Service) == history.IsLarge(is.Service) {
 			a.dueAt += amendedEvery
 		}
 		n.amend(a)
@@ -101,9 +104,11 @@ func (n *networkTimes) recover(all []registry.Coflow, lacking map[coflow.ID]bool
 	for some := range slices.Chunk(all, viewsPerLock) {
 		n.mu.Lock()
 		for _, cf := range some {
-			if n.find(cf.ID, lacking[cf.ID]) == nil {
-				n.amend(&amendment{was: cf, is: cf})
+			a := &amendment{is: cf, isRecheck: true}
+			if n.find(cf.ID, lacking[cf.ID]) != nil { // Its record comes first, with what its hosts say of its waits.
+				a.dueAt = clock.Now() + amendedEvery
 			}
+			n.amend(a)
 		}
 		n.mu.Unlock()
 	}
@@ -187,9 +192,13 @@ func (n *networkTimes) pending(id coflow.ID) (all []endedTime) {
 }
 
 // takeSettled returns each ended coflow once, in the second call after its end, or a little later. Its last rows have come by then.
-func (n *networkTimes) takeSettled() (all []endedTime) {
+// The final call leaves none. It also returns the earliest end of this term's that is left.
+func (n *networkTimes) takeSettled(final bool) (all []endedTime, oldestLeft coflow.Time) {
 	n.mu.Lock()
 	settled := n.unsettled[1]
+	if settled == nil {
+		settled = map[coflow.ID]*endedTime{}
+	}
 	if n.unsettled[0] == nil {
 		n.unsettled[0] = map[coflow.ID]*endedTime{}
 	}
@@ -198,11 +207,22 @@ func (n *networkTimes) takeSettled() (all []endedTime) {
 	maps.DeleteFunc(settled, func(_ coflow.ID, e *endedTime) bool {
 		return (e.unsettled || e.unplanned || e.awaitsRows()) && n.keep(e)
 	})
+	oldestLeft = coflow.Never
+	for id, e := range n.unsettled[1] {
+		if final {
+			settled[id], e.hurried = e, true
+		} else if !e.recovered {
+			oldestLeft = min(oldestLeft, e.coflow.EndedAt)
+		}
+	}
+	if final {
+		n.unsettled[1] = nil
+	}
 	n.mu.Unlock()
 	all = make([]endedTime, 0, len(settled))
 	for _, e := range settled {
 		all = append(all, *e)
 	}
 	slices.SortFunc(all, func(a, b endedTime) int { return cmp.Compare(a.coflow.ID, b.coflow.ID) })
-	return all
+	return all, oldestLeft
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -65,6 +66,34 @@ func (c *Coordinator) pullFromFollowers() {
 	}
 }
 
+// copies has the last two times at which each other member had nothing more to give, the later first.
+type copies struct {
+	mu sync.Mutex
+	at map[string][2]coflow.Time
+}
+
+func (c *copies) note(member string, at coflow.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.at == nil {
+		c.at = map[string][2]coflow.Time{}
+	}
+	c.at[member] = [2]coflow.Time{at, c.at[member][0]}
+}
+
+// copiedAt goes by the earlier time, since a leader that wakes from a pause may answer once before it writes its last records.
+func (c *Coordinator) copiedAt() coflow.Time {
+	members, at := c.replica.Roster(), coflow.Never
+	c.copies.mu.Lock()
+	defer c.copies.mu.Unlock()
+	for _, m := range members {
+		if m.Name != c.node.Self.Name {
+			at = min(at, c.copies.at[m.Name][1])
+		}
+	}
+	return at
+}
+
 // pullAll takes what a member has and this one lacks. A failure needs no word: the records are then a gap, and are asked for again.
 func (c *Coordinator) pullAll(from replica.Member) {
 	for {
@@ -72,12 +101,19 @@ func (c *Coordinator) pullAll(from replica.Member) {
 		if wanted == nil {
 			return
 		}
+		began := wallTime()
 		parcel, err := c.pull(from, wanted)
-		if err != nil || parcel.Span == nil {
+		if err != nil {
 			return
 		}
-		c.records.Offer(parcel)
-		if !parcel.More || !clock.Pause(c.ctx, catchUpPeriod*time.Duration(1+len(parcel.Records))/history.MaxParcel) {
+		if parcel.Span != nil {
+			c.records.Offer(parcel)
+		}
+		if !parcel.More {
+			c.copies.note(from.Name, began)
+			return
+		}
+		if !clock.Pause(c.ctx, catchUpPeriod*time.Duration(1+len(parcel.Records))/history.MaxParcel) {
 			return
 		}
 	}

@@ -71,14 +71,14 @@ func momentOf(t *timestamppb.Timestamp) coflow.Time {
 
 // searchRecords lets each caller have one search at a time, so that the store's few threads are shared.
 func (c call) searchRecords(ctx context.Context, id coflow.ID, search func(context.Context, history.Unwritten) history.Page) history.Page {
-	ctx, cancel := context.WithTimeout(ctx, history.GiveUpAfter)
-	defer cancel()
 	select {
 	case <-c.term.chronicle.recovered:
 	case <-time.After(lastRowsWithin):
 	}
 	c.term.withPlanner(func(*plan.Planner, coflow.Time) {}) // It may have yet to hear of an end that the caller has been told.
 	defer c.term.recordScans.take(c.by)()
+	ctx, cancel := context.WithTimeout(ctx, history.GiveUpAfter) // The wait for its turn is not the disk's fault.
+	defer cancel()
 	return search(ctx, c.term.unwritten(c.by, id))
 }
 

@@ -44,6 +44,9 @@ func (c call) redeem(request *apiv1.RegisterRequest, done reply) {
 	}
 	look := func(r *registry.Registry) (registry.Coflow, registry.Command, error) {
 		if found, changes, err := r.CheckRedeem(registry.Redeem(reg)); !changes {
+			if _, unknown := r.Get(c.by, reg.ID); err != nil && unknown != nil {
+				c.term.monitoring.spent.nameForgotten(reg)
+			}
 			return found, nil, err
 		}
 		return registry.Coflow{}, registry.Redeem(reg), nil

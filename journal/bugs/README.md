@@ -1010,3 +1010,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [XG2: A custodian got the job's encrypted token](security/a-custodian-got-the-token.md)
 - 2027-01-10 [XG3: A stream's success outran its provisional registration](endings/a-success-outran-its-registration.md)
 - 2027-01-10 [XG4: An expired standing ticket failed a Flink job](security/an-expired-standing-ticket-failed-flink.md)
+- 2027-01-10 [ZC6, ZO8, ZO22: A deposed leader vouched for the time of its pause](counts/a-deposed-leader-vouched-for-its-pause.md)
+- 2027-01-10 [ZO21: A restore took an empty cluster's past for its own](counts/a-restore-took-an-empty-past-for-its-own.md)
+- 2027-01-10 [ZR8: A remade record passed for final](counts/a-remade-record-passed-for-final.md)
+- 2027-01-10 [ZC7: A search lacked runs that shared a sum](counts/a-search-lacked-runs-that-shared-a-sum.md)
+- 2027-01-10 [ZO16, ZW14, ZO23, ZW10: Records lacked a wait, uploads and a name](counts/records-lacked-waits-uploads-and-names.md)
+- 2027-01-10 [ZG6, ZG10: One tenant's records and searches spoilt another's](counts/one-tenants-searches-emptied-anothers.md)

@@ -19,7 +19,7 @@ import (
 
 const (
 	// externalPorts is the coflow.Source.Ports of all external connections, so that a long list splits no job into small coflows.
-	externalPorts = "external"
+	externalPorts = coflow.ExternalPorts
 	// An account is billed, and its owner looked up, this often.
 	accountPeriod = 100 * time.Millisecond
 	// An idle account leaves the gates after restAfter, and is retired after retireAfter.

@@ -85,6 +85,8 @@ func ShowGaps(p history.Page) (shown []*apiv1.Gap, words string) {
 		why = "the leader cannot read all of its history"
 	case p.IsCut:
 		why = "one answer takes in only the newest records, so ask about a shorter time"
+	case p.IsMixed:
+		why = "a tenant ended coflows of too many runs at once, and they share a sum"
 	case p.Expired:
 		why = "the history does not keep records for so long"
 	}
@@ -173,7 +175,7 @@ func (s *timeSheet) findings() (all []*apiv1.Finding) {
 	}
 	add("job", left, "was the job's own: it had not yet written, was not reading, or had yet to say that it was done")
 	if s.Recovered {
-		all = append(all, &apiv1.Finding{Topic: "caution", Text: "The leader changed just as a coflow ended, so its time on the network may have been longer."})
+		all = append(all, &apiv1.Finding{Topic: "caution", Text: "The leader changed just as a coflow ended, or heard of its bytes only later, so its time on the network may have been longer."})
 	}
 	return all
 }

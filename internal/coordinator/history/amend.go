@@ -4,138 +4,118 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// A coflow's count may rise, and an adopted one may get its name, at any time after its record was made. Parcels never change, so a
-// later one then has a revision, which takes the place of the earlier record in every answer. The store is asked what that was, so
-// any leader can revise what any other has written.
+// A coflow's count may rise, and an adopted one may get its name, at any time after its record was made. Parcels never change, so
+// the leader then writes a late record. It asks the store only to spare it what it has already. No answer depends on the store
+// being whole at that moment; see late.go.
 
-const (
-	// maxAmended bounds the records that are read for some amendments. It is several times a tenant's burst.
-	maxAmended = 5 * tenantBurst
-	// A sum lists up to so many of its coflows that may still change. A further one that turns out large stays in it, beside its record.
-	maxInDoubt = 1024
-)
+// maxAmended bounds the records that are read for some amendments. It is several times a tenant's burst.
+const maxAmended = 5 * tenantBurst
 
 var errTooMany = errors.New("too many records to read at once")
 
-// An Amendment is a coflow as the history was last told of it, and as it is now. In a recheck both are one record.
-type Amendment struct{ Was, Is *Record }
-
-// Amend takes amendments of one tenant's coflows, which should have ended within some seconds. It returns the records for Scribe.Write.
-// The amendments that are left are of open sums, and waitsForSums says that they should not wait for those to close by themselves.
-func (s *Store) Amend(ctx context.Context, all []Amendment, own Unwritten) (records []*Record, left []Amendment, waitsForSums bool, err error) {
-	q := Query{Owner: new(ownerOf(all[0].Is)), Since: coflow.Never}
-	for _, a := range all {
-		q.Since, q.Until = min(q.Since, coflow.Time(a.Is.EndedAt)), max(q.Until, coflow.Time(a.Is.BeganAt))
+// Amend takes coflows of one tenant as the log has them now, which should have ended within some seconds. Those that are Late
+// have had another name. It returns the late records that the history needs, for Scribe.Write.
+func (s *Store) Amend(ctx context.Context, all []*Record, own Unwritten) (late []*Record, err error) {
+	owner := ownerOf(all[0])
+	q := Query{Owner: &owner, Since: coflow.Never}
+	for _, is := range all {
+		q.Since, q.Until = min(q.Since, coflow.Time(is.EndedAt)), max(q.Until, coflow.Time(is.BeganAt))
 	}
 	page := s.All(ctx, q, maxAmended, own)
 	if page.Problem != nil || page.IsCut {
-		return nil, nil, false, cmp.Or(page.Problem, errTooMany)
+		return nil, cmp.Or(page.Problem, errTooMany)
 	}
-	byID, sumOf := map[uint64]*Record{}, map[uint64]*Record{}
-	var sums []*Record
-	for _, r := range page.Records {
-		if r.Id != 0 && !r.Inferred {
-			byID[r.Id] = r
-		} else if len(r.InDoubt) > 0 {
-			sums = append(sums, proto.CloneOf(r))
-			for _, id := range inDoubt(r) {
-				sumOf[id] = sums[len(sums)-1]
-			}
+	has := holdingsOf(page.Records)
+	var risen []member
+	for _, is := range all {
+		was, isHeld := has.byID[is.Id]
+		switch {
+		case coflow.Time(is.EndedAt) < s.Now()-s.KeepFor:
+		case isHeld && was.in.Id != 0:
+			late = appendIfNew(late, was.in, is)
+		case isHeld && leavesSum(was, is), !isHeld && (is.Late || Matters(is)) && !has.mayHaveUnlisted(coflow.Tenant(is.TenantNumber), coflow.Time(is.EndedAt)):
+			is.Late, is.Recovered = true, true
+			late = append(late, is)
+		case is.Bytes > was.bytes: // A sum that is not held may still come.
+			risen = append(risen, member{is.Id, is.Bytes})
 		}
 	}
-	revised := map[*Record]bool{}
-	for _, a := range all {
-		switch r, sum := byID[a.Is.Id], sumOf[a.Is.Id]; {
-		case r != nil:
-			records = appendRevision(records, r, a.Is)
-		case sum == nil && a.isRecheck():
-		case sum == nil:
-			a.Is.Recovered = true
-			records = append(records, a.Is)
-		case IsProvisional(sum):
-			left, waitsForSums = append(left, a), waitsForSums || !a.staysIn(sum)
-		case a.staysIn(sum):
-			sum.Bytes += a.Is.Bytes - a.Was.Bytes
-			revised[sum] = revised[sum] || a.Is.Bytes != a.Was.Bytes
-		default:
-			takeOut(sum, a.Was)
-			records, revised[sum] = append(records, a.Is), true
-		}
+	for members := range slices.Chunk(risen, maxMembers) {
+		r := &Record{Late: true, BeganAt: int64(q.Since), EndedAt: int64(q.Since)}
+		owner.sign(r)
+		setMembers(r, members)
+		late = append(late, r)
 	}
-	for _, sum := range sums {
-		if revised[sum] {
-			sum.Revises = cmp.Or(sum.Revises, sum.Stamp)
-			records = append(records, sum)
-		}
-	}
-	return records, left, waitsForSums, nil
+	return late, nil
 }
 
-func (a Amendment) isRecheck() bool { return a.Was == a.Is }
-
-func (a Amendment) staysIn(sum *Record) bool {
-	isOfRun := sum.Application == a.Is.Application || sum.Name == Others
-	return isOfRun && (!Matters(a.Is) || sum.Crowded && Matters(a.Was))
+// Rename is Amend for an adopted coflow that the log has forgotten. Only its ID, its tenant and its names are known.
+func (s *Store) Rename(ctx context.Context, is *Record, own Unwritten) (late []*Record, err error) {
+	page := s.All(ctx, Query{Owner: new(ownerOf(is)), ID: coflow.ID(is.Id)}, 1, own)
+	if len(page.Records) == 0 || !isAdopted(page.Records[0]) {
+		return nil, page.Problem
+	}
+	is.BytesAreLowerBound = page.Records[0].BytesAreLowerBound
+	return appendIfNew(nil, page.Records[0], is), nil
 }
 
-// appendRevision keeps the times of the old record, which only its leader knew. A count falls only if a restore has lost its bytes.
-func appendRevision(records []*Record, old, is *Record) []*Record {
-	if old.Bytes > is.Bytes || old.Name == is.Name && old.Bytes == is.Bytes && old.BytesAreLowerBound == is.BytesAreLowerBound {
-		return records
-	}
+// leavesSum reports whether a summed coflow has turned out large, or of another application.
+func leavesSum(was holding, is *Record) bool {
+	isOfSum := was.in.Application == is.Application || was.in.Name == Others
+	return !isOfSum || IsLarge(coflow.Bytes(is.Bytes)) && !IsLarge(coflow.Bytes(was.bytes))
+}
+
+// appendIfNew keeps the times of the old record, which only its leader knew. A count falls only if a restore has lost its bytes.
+func appendIfNew(late []*Record, old, is *Record) []*Record {
 	r := proto.CloneOf(old)
-	r.Name, r.Application, r.Job, r.Bytes, r.BytesAreLowerBound = is.Name, is.Application, is.Job, is.Bytes, is.BytesAreLowerBound
-	r.Revises = cmp.Or(r.Revises, r.Stamp)
-	return append(records, r)
-}
-
-// mayChange reports whether a coflow's count may rise, or it has yet to get its own name.
-func mayChange(r *Record) bool {
-	return !r.Inferred && (r.BytesAreLowerBound || r.Application == "" && strings.Contains(r.Name, "ticket-"))
-}
-
-// inDoubt returns the IDs that a sum lists.
-func inDoubt(sum *Record) (ids []uint64) {
-	var id uint64
-	for _, step := range sum.InDoubt {
-		id += uint64(step)
-		ids = append(ids, id)
+	if !isAdopted(is) {
+		r.Name, r.Application, r.Job = is.Name, is.Application, is.Job
 	}
-	return ids
+	if is.Bytes >= old.Bytes {
+		r.Bytes, r.BytesAreLowerBound = is.Bytes, is.BytesAreLowerBound
+	}
+	if proto.Equal(r, old) {
+		return late
+	}
+	r.Late = true
+	return append(late, r)
 }
 
-// idSteps is a list of IDs in the form of Record.InDoubt.
-type idSteps struct {
-	steps []int64
-	last  uint64
+// A holding is the record or the sum that has a coflow, and the bytes that it has of it.
+type holding struct {
+	in    *Record
+	bytes int64
 }
 
-func (l *idSteps) add(id uint64) { l.steps, l.last = append(l.steps, int64(id-l.last)), id }
+// holdings say which coflows some records have.
+type holdings struct {
+	byID     map[uint64]holding
+	unlisted []*Record
+}
 
-// After a recheck, takeOut may take too many bytes out of a lower bound, which leaves it true. The coflow's wait stays, since it is under tinyWait.
-func takeOut(sum, r *Record) {
-	var others idSteps
-	for _, id := range inDoubt(sum) {
-		if id != r.Id {
-			others.add(id)
+func holdingsOf(records []*Record) holdings {
+	h := holdings{byID: map[uint64]holding{}}
+	for _, r := range records {
+		for m := range coflowsOf(r) {
+			h.byID[m.id] = holding{r, m.bytes}
+		}
+		if isUnlisted(r) && (r.Crowded || r.BytesAreLowerBound) {
+			h.unlisted = append(h.unlisted, r)
 		}
 	}
-	sum.Summed, sum.InDoubt = sum.Summed-1, others.steps
-	bytes := r.Bytes
-	if !sum.Crowded {
-		bytes = min(bytes, int64(tinyBytes))
-	}
-	sum.Bytes = max(sum.Bytes-bytes, 0)
-	sum.Queued = max(sum.Queued-r.Queued, 0)
-	sum.SummedTime = max(sum.SummedTime-int64(Took(r)), sum.Queued+sum.Alone+sum.Waited)
+	return h
 }
 
-// isEmptied reports whether a record only revises a sum of which no coflow is left.
-func isEmptied(r *Record) bool { return r.Revises != 0 && r.Id == 0 && r.Summed == 0 }
+// mayHaveUnlisted reports whether a coflow that matters may be in an earlier release's sum. A record would then count it twice.
+func (h holdings) mayHaveUnlisted(tenant coflow.Tenant, endedAt coflow.Time) bool {
+	return slices.ContainsFunc(h.unlisted, func(sum *Record) bool {
+		return coflow.Tenant(sum.TenantNumber) == tenant && sum.BeganAt <= int64(endedAt) && int64(endedAt) <= sum.EndedAt
+	})
+}

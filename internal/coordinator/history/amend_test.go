@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,74 +15,131 @@ import (
 
 var amendedStories = flag.Uint64("stories", 6, "how many seeded stories of amendments to play")
 
-// ZC5 and ZC11. Counts rise and names change at random, under several leaders.
+// A story has leaders that die or are cut off with parcels that nobody has yet, and whose parcels come at any later time.
+type story struct {
+	*world
+	store    *Store
+	log      []*Record // as the registry has them
+	withheld []*Parcel
+	isCutOff bool
+}
+
+func (s *story) write(final bool, records ...*Record) {
+	s.now.Add(int64(time.Second))
+	if p := s.scribe.Write(s.time(), records, final); p != nil && s.isCutOff {
+		s.withheld = append(s.withheld, p)
+	} else if p != nil {
+		s.store.Offer(p)
+	}
+}
+
+func (s *story) amend(r *Record, isRenamed bool) {
+	is := proto.CloneOf(r)
+	is.Late = isRenamed
+	late, err := s.store.Amend(s.Context(), []*Record{is}, s.scribe.Unwritten())
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.write(false, late...)
+}
+
+func (s *story) failOver(term uint64) {
+	s.write(true)
+	s.scribe, s.isCutOff = NewScribe(term, s.time()), false
+	s.write(true)
+	for _, r := range s.log {
+		s.amend(r, false)
+	}
+}
+
+func (s *story) list() (sum Sum, byID map[uint64]holding) {
+	page := s.world.list(s.store, Query{}, 1+s.draw.IntN(20))
+	for _, r := range page.Records {
+		sum.Add(r)
+	}
+	byID = holdingsOf(page.Records).byID
+	if sum.Coflows != len(byID) {
+		s.Fatalf("%d coflows count as %d", len(byID), sum.Coflows)
+	}
+	return sum, byID
+}
+
+// ZC5, ZC11, XJ1, XJ2, XJ4 and XJ5. Counts rise and names change at random, and a leader may die before it has followed a count.
 func TestEveryEndingIsInOneRecordOrSumWithItsFinalCountAndName(t *testing.T) {
 	for seed := range *amendedStories {
-		w := newWorld(t)
-		w.draw = rand.New(rand.NewPCG(seed, 70))
-		s := w.open(Config{})
-		write := func(records []*Record, final bool) {
-			w.now.Add(int64(time.Second))
-			if p := w.scribe.Write(w.time(), records, final); p != nil {
-				s.Offer(p)
-			}
-		}
-		var coflows []*Record
-		for term := uint64(2); len(coflows) < 60; {
-			switch roll := w.draw.IntN(20); {
-			case roll < 9 || len(coflows) == 0:
-				r := &Record{
-					Id: uint64(len(coflows) + 1), Tenant: "t", Name: fmt.Sprint("ticket-", len(coflows)), State: uint32(coflow.Complete),
-					BeganAt: int64(w.time() - coflow.Time(w.draw.IntN(5))*time.Second), EndedAt: int64(w.time()), Bytes: w.draw.Int64N(1000), BytesAreLowerBound: true,
-				}
-				coflows = append(coflows, r)
-				write([]*Record{proto.CloneOf(r)}, false)
-			case roll < 19:
-				r := coflows[w.draw.IntN(len(coflows))]
-				was := proto.CloneOf(r)
-				r.Bytes += w.draw.Int64N(2 * int64(tinyBytes))
-				if w.draw.IntN(2) == 0 {
-					r.Name, r.Application = fmt.Sprint("etl/nightly/run-1/", r.Id), "etl/nightly"
-				}
-				for left := []Amendment{{was, proto.CloneOf(r)}}; len(left) > 0; {
-					records, again, _, err := s.Amend(t.Context(), left, w.scribe.Unwritten())
-					if err != nil {
-						t.Fatal(err)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := &story{world: newWorld(t)}
+			s.draw, s.store = rand.New(rand.NewPCG(seed, 70)), s.open(Config{KeepFor: 4 * time.Hour}) // So it seals some files.
+			term := uint64(1)
+			for len(s.log) < 40 {
+				switch roll := s.draw.IntN(24); {
+				case roll < 9 || len(s.log) == 0:
+					r := s.ended("etl/nightly/run-1/stage", coflow.Bytes(s.draw.IntN(1000)))
+					r.BeganAt, r.BytesAreLowerBound = r.BeganAt-s.draw.Int64N(5)*int64(time.Second), true
+					if s.draw.IntN(4) == 0 {
+						r.Name = fmt.Sprint("ticket-", r.Id)
 					}
-					left = again
-					write(records, len(left) > 0)
+					s.log = append(s.log, r)
+					s.write(false, proto.CloneOf(r))
+				case roll < 19:
+					r := s.log[s.draw.IntN(len(s.log))]
+					r.Bytes += s.draw.Int64N(int64(tinyBytes) * 3 / 2)
+					if roll > 9 {
+						isRenamed := isAdopted(r) && s.draw.IntN(2) == 0
+						if isRenamed {
+							r.Name = "etl/nightly/run-1/stage"
+						}
+						s.amend(r, isRenamed)
+						break
+					}
+					fallthrough
+				case roll < 20:
+					term++
+					s.failOver(term)
+				case roll < 22:
+					s.isCutOff = true
+				case len(s.withheld) > 0:
+					i := s.draw.IntN(len(s.withheld))
+					s.store.Offer(s.withheld[i])
+					s.withheld = slices.Delete(s.withheld, i, i+1)
+					s.list()
 				}
-			default:
-				write(nil, true)
-				w.scribe, term = NewScribe(term, w.time()), term+1
-				write(nil, true)
 			}
-		}
-		write(nil, true)
-		w.awaitDrained(s)
+			s.failOver(term + 1)
+			for _, p := range s.withheld {
+				s.store.Offer(p)
+			}
+			s.write(true)
+			s.awaitDrained(s.store)
 
-		var got, want Sum
-		byID := map[uint64]*Record{}
-		for below := (Place{}); ; {
-			page := s.Search(t.Context(), Query{}, below, 3, w.scribe.Unwritten())
-			for _, r := range page.Records {
-				got.Add(r)
-				byID[r.Id] = r
+			var want Sum
+			got, byID := s.list()
+			for _, r := range s.log {
+				want.Add(r)
+				if has := byID[r.Id]; has.bytes != r.Bytes || (Matters(r) || has.in.GetId() != 0) && has.in.GetName() != r.Name {
+					t.Errorf("%v is in %v", r, has.in)
+				}
 			}
-			below = page.Next
-			if below == (Place{}) {
-				break
+			if got.Coflows != want.Coflows || got.Bytes != want.Bytes {
+				t.Errorf("the history has %d coflows and %d bytes, of %d and %d", got.Coflows, got.Bytes, want.Coflows, want.Bytes)
 			}
+		})
+	}
+}
+
+// XJ3
+func TestAForgottenCoflowStillGetsItsName(t *testing.T) {
+	w := newWorld(t)
+	s := w.open(Config{})
+	w.write(s, w.ended("ticket-1", 5))
+	for _, name := range []string{"etl/nightly/run-1/stage", "etl/other/run-1/stage"} { // Only the first name counts.
+		late, err := s.Rename(t.Context(), &Record{Id: 1, Tenant: "etl", Name: name}, w.scribe.Unwritten())
+		if err != nil {
+			t.Fatal(err)
 		}
-		for _, r := range coflows {
-			want.Add(r)
-			if own := byID[r.Id]; Matters(r) && (own.GetName() != r.Name || own.GetBytes() != r.Bytes) {
-				t.Errorf("seed %d: %v has the record %v", seed, r, own)
-			}
-		}
-		s.Close()
-		if got.Coflows != want.Coflows || got.Bytes != want.Bytes {
-			t.Errorf("seed %d: the history has %d coflows and %d bytes, of %d and %d", seed, got.Coflows, got.Bytes, want.Coflows, want.Bytes)
+		w.write(s, late...)
+		if got := w.found(s, Query{Application: "nightly"}); len(got) != 1 || got[0].Bytes != 5 {
+			t.Errorf("its application has %v", got)
 		}
 	}
 }
@@ -94,9 +152,9 @@ func TestARecheckGivesARecordToALargeCoflowThatWasSummed(t *testing.T) {
 	s.Offer(w.scribe.Write(w.time(), []*Record{proto.CloneOf(r)}, true))
 	w.now.Add(int64(time.Minute))
 	r.Bytes = int64(coflow.GB)
-	for _, want := range []int{2, 0} {
+	for _, want := range []int{1, 0} {
 		is := proto.CloneOf(r)
-		records, _, _, err := s.Amend(t.Context(), []Amendment{{is, is}}, w.scribe.Unwritten())
+		records, err := s.Amend(t.Context(), []*Record{is}, w.scribe.Unwritten())
 		if err != nil || len(records) != want {
 			t.Fatalf("a recheck gives %v, %v", records, err)
 		}

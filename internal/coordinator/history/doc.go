@@ -16,8 +16,11 @@
 //	private.go   keeping the files from other users
 //	store.go     the queue, the files, and their limits
 //	search.go    queries
+//	indexes.go   which of a file's indexes a query takes
 //	recovery.go  which records a new leader makes again
-//	amend.go     revising a record or a sum whose coflow has changed
+//	amend.go     what to write of a coflow that has changed since its record
+//	late.go      joining all that has been written of one coflow
+//	members.go   a sum's list of its coflows
 //	sum.go       adding records up
 //	exchange.go  copying between members
 //

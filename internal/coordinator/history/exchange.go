@@ -81,11 +81,12 @@ func (s *Store) Give(ctx context.Context, pull *Pull) (*Parcel, error) {
 	}
 
 	var records []*Record
+	var taken int
 	take := func(r *Record) bool {
 		if lacked.holds(r.Stamp) {
-			records = append(records, r)
+			records, taken = append(records, r), taken+weightOf(r)
 		}
-		return len(records) <= MaxParcel
+		return taken <= MaxParcel
 	}
 	if from == nil {
 		for _, p := range v.queue {
@@ -99,8 +100,8 @@ func (s *Store) Give(ctx context.Context, pull *Pull) (*Parcel, error) {
 		return nil, err
 	}
 	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.Stamp, b.Stamp) })
-	if older := len(records) - MaxParcel; older > 0 {
-		records = records[older:]
+	for excess := weightOf(records...) - MaxParcel; excess > 0 && len(records) > 1; {
+		excess, records = excess-weightOf(records[0]), records[1:]
 		lacked.since = coflow.Time(records[0].Stamp)
 	}
 	has = joined(has, []span{lacked})

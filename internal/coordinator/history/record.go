@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// A Record is one ended coflow, or a sum of tiny ones. It never changes once it is in a parcel, but see amend.go.
+// A Record is one ended coflow, or a sum of tiny ones. It never changes once it is in a parcel, but see late.go.
 type Record = storev1.HistoryRecord
 
 // An Owner tells a tenant from every other that has had its name or its number.
@@ -23,6 +24,10 @@ type Owner struct {
 
 func ownerOf(r *Record) Owner {
 	return Owner{r.Tenant, coflow.Tenant(r.TenantNumber), coflow.Branch(r.TenantBranch)}
+}
+
+func (o Owner) sign(r *Record) {
+	r.Tenant, r.TenantNumber, r.TenantBranch = o.Name, uint32(o.Number), uint64(o.Branch)
 }
 
 // A Query matches records. Whatever is unset matches all.
@@ -39,12 +44,28 @@ type Query struct {
 
 // Matches is the rule. A segment's indexes only narrow down what it is asked about.
 func (q *Query) Matches(r *Record) bool {
-	return (q.Owner == nil || *q.Owner == ownerOf(r)) && (q.Tenant == "" || q.Tenant == r.Tenant) &&
+	return !isCorrection(r) && (q.Owner == nil || *q.Owner == ownerOf(r)) && (q.Tenant == "" || q.Tenant == r.Tenant) &&
 		r.EndedAt >= int64(q.Since) && (q.Until == 0 || r.BeganAt <= int64(q.Until)) &&
 		(q.ID == 0 || uint64(q.ID) == r.Id) && (q.Name == "" || q.Name == r.Name && r.Id != 0 && !r.Inferred) &&
-		(q.Application == "" || InApplication(pathOf(r), q.Application)) &&
+		(q.Application == "" || InApplication(pathOf(r), q.Application) || isSparksOwn(pathOf(r), q.Application)) &&
 		(len(q.States) == 0 || slices.Contains(q.States, coflow.State(r.State))) &&
 		(q.Text == "" || strings.Contains(strings.ToLower(r.Name), q.Text))
+}
+
+// mayBeHiddenIn reports whether a sum that the query does not match may have coflows that it would.
+func (q *Query) mayBeHiddenIn(r *Record) bool {
+	if q.Application == "" || !isMixed(r) {
+		return false
+	}
+	rest := *q
+	rest.Application = ""
+	application := strings.TrimSuffix(q.Application, "/")
+	return rest.Matches(r) && (r.Name == Others || !strings.Contains(application, "/") || strings.HasPrefix(application, r.Application+"/"))
+}
+
+// isMixed reports whether a sum has the coflows of runs or applications that were too many for sums of their own.
+func isMixed(r *Record) bool {
+	return r.Summed > 0 && (r.Name == Others || r.Name == r.Application+"/"+Others)
 }
 
 // pathOf is what InApplication takes of a record.
@@ -63,6 +84,22 @@ func InApplication(name, application string) bool {
 	}
 	parts := partsOf(name)
 	return application != "" && (slices.Contains(parts[:], application) || runOf(parts) == application)
+}
+
+// The plugin writes a Spark application's name with a dash for each run of other characters, and keeps only its end.
+var notPlain = regexp.MustCompile(`[^A-Za-z0-9._@-]+`)
+
+const maxSparkName = 80
+
+func asSparkName(application string) string {
+	plain := notPlain.ReplaceAllString(application, "-")
+	return plain[max(len(plain)-maxSparkName, 0):]
+}
+
+// isSparksOwn reports whether a coflow is of the Spark application that calls itself so.
+func isSparksOwn(name, application string) bool {
+	parts := partsOf(name)
+	return parts[0] == "spark" && !strings.Contains(application, "/") && parts[1] == asSparkName(application)
 }
 
 func partsOf(name string) (parts [3]string) {
@@ -100,7 +137,7 @@ func QueryOf(r *Record) string {
 // A Place is a record's in a list, which has the highest first. Two leaders' records of one coflow have the same.
 type Place struct{ BeganAt, Tie int64 }
 
-func placeOf(r *Record) Place { return Place{r.BeganAt, cmp.Or(int64(r.Id), r.Revises, r.Stamp)} }
+func placeOf(r *Record) Place { return Place{r.BeganAt, cmp.Or(int64(r.Id), r.Stamp)} }
 
 func (p Place) compare(other Place) int {
 	return cmp.Or(cmp.Compare(p.BeganAt, other.BeganAt), cmp.Compare(p.Tie, other.Tie))
@@ -120,27 +157,16 @@ func ParsePlace(text string) (p Place, valid bool) {
 	return p, p.String() == text
 }
 
-// inOrder sorts records for a list. Of two that are about one coflow, it keeps the one that knows more.
+// inOrder sorts records for a list, and joins those that are about one coflow.
 func inOrder(records []*Record) []*Record {
-	slices.SortFunc(records, func(a, b *Record) int {
-		if order := placeOf(b).compare(placeOf(a)); order != 0 {
-			return order
+	slices.SortFunc(records, func(a, b *Record) int { return placeOf(b).compare(placeOf(a)) })
+	each := records[:0]
+	for _, r := range records {
+		if last := len(each) - 1; last >= 0 && placeOf(each[last]) == placeOf(r) {
+			each[last] = join(each[last], r)
+		} else {
+			each = append(each, r)
 		}
-		return cmp.Or(cmp.Compare(revisedAt(b), revisedAt(a)), cmp.Compare(timesRemade(a), timesRemade(b)), cmp.Compare(b.Waited, a.Waited), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Stamp, a.Stamp))
-	})
-	return slices.CompactFunc(records, func(a, b *Record) bool { return placeOf(a) == placeOf(b) })
-}
-
-func revisedAt(r *Record) int64 {
-	if r.Revises == 0 {
-		return 0
 	}
-	return r.Stamp
-}
-
-func timesRemade(r *Record) int {
-	if r.Recovered {
-		return 1
-	}
-	return 0
+	return each
 }

@@ -1,10 +1,8 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"iter"
-	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -22,33 +20,23 @@ type Ending struct {
 	At     coflow.Time
 }
 
-// Lacks returns the coflows that ended in one of the store's gaps, and of which it has no record. It leaves out those that may be
-// in a sum although they matter, since they would count twice.
+// Lacks returns the coflows that ended in one of the store's gaps, and that are in none of its records and sums.
 func (s *Store) Lacks(ctx context.Context, endings iter.Seq[Ending], own Unwritten) (ids []coflow.ID) {
 	now := s.Now()
 	gaps := s.Search(ctx, Query{Until: 1}, Place{}, 1, own).Gaps // It reads no file.
 	var inGaps []Ending
 	since := now
 	for e := range endings {
-		i, _ := slices.BinarySearchFunc(gaps, e.At, func(g Gap, at coflow.Time) int { return cmp.Compare(g.Until, at) })
-		if i < len(gaps) && gaps[i].Since <= e.At && e.At >= now-s.KeepFor && len(inGaps) < maxRecovered {
+		if isInGap(gaps, e.At) && e.At >= now-s.KeepFor && len(inGaps) < maxRecovered {
 			inGaps, since = append(inGaps, e), min(since, e.At)
 		}
 	}
 	if len(inGaps) == 0 {
 		return nil
 	}
-	has, crowdedUntil := map[coflow.ID]bool{}, map[coflow.Tenant]coflow.Time{}
-	for _, r := range s.All(ctx, Query{Since: since}, maxRecovered, Unwritten{last: own.last}).Records {
-		for _, id := range append(inDoubt(r), r.Id) {
-			has[coflow.ID(id)] = true
-		}
-		if tenant := coflow.Tenant(r.TenantNumber); r.Crowded {
-			crowdedUntil[tenant] = max(crowdedUntil[tenant], coflow.Time(r.EndedAt))
-		}
-	}
+	has := holdingsOf(s.All(ctx, Query{Since: since}, maxRecovered, Unwritten{last: own.last}).Records)
 	for _, e := range inGaps {
-		if !has[e.ID] && e.At > crowdedUntil[e.Tenant] {
+		if has.byID[uint64(e.ID)].in == nil && !has.mayHaveUnlisted(e.Tenant, e.At) {
 			ids = append(ids, e.ID)
 		}
 	}

@@ -18,15 +18,14 @@ const (
 	tinyBytes = coflow.MB
 	tinyWait  = 10 * time.Millisecond
 
-	// A tenant gets so many records a second, after a burst. So its flood cannot push the others' week out of the store.
-	// Beyond that, the coflows that have waited least are summed as tiny ones are.
+	// A tenant gets so many records a second, after a burst. Beyond that, the coflows that have waited least are summed as tiny ones are.
 	tenantRate, tenantBurst = 50, 10_000
 
-	// Sums get their stamps once in sumPeriod. In that time a tenant has one for each run of an application, beyond maxSums one
-	// for each application, and beyond twice as many one for all the rest.
+	// Sums get their stamps once in sumPeriod. In that time a tenant has one for each run of an application. Beyond maxSums each
+	// takes one of its records. With none left it has one for each application, and after maxSums of those one for all the rest.
 	sumPeriod = 10 * time.Second
 	maxSums   = 32
-	// Others is the name of that last sum.
+	// Others is the name of that last sum, and the last part of the names of the applications' sums.
 	Others = "(others)"
 
 	// Each stream's stamps have their own remainder by stampStep, so that no two leaders use the same.
@@ -50,18 +49,19 @@ type account struct {
 	spent   float64 // records, less what its rate has made up for
 	spentAt coflow.Time
 	sums    map[sumKey]*openSum
+	mixed   int  // how many of those have several runs
 	crowded bool // They have coflows that matter.
 }
 
 type openSum struct {
 	Sum
-	inDoubt idSteps
+	members []member
 }
 
 func (s *openSum) add(r *Record) {
 	s.Add(r)
-	if mayChange(r) && len(s.inDoubt.steps) < maxInDoubt {
-		s.inDoubt.add(r.Id)
+	if !r.Inferred {
+		s.members = append(s.members, member{r.Id, r.Bytes})
 	}
 }
 
@@ -81,9 +81,9 @@ func (s *Scribe) begin(since coflow.Time) {
 	s.last, s.summedAt = span{rand.Uint64()>>12*stampStep + s.term%stampStep, since, since}, 0
 }
 
-// Matters reports whether a coflow deserves a record of its own.
+// Matters reports whether a coflow deserves a record of its own. One that has yet to get its name belongs in no sum.
 func Matters(r *Record) bool {
-	return IsLarge(coflow.Bytes(r.Bytes)) || r.Queued+r.Waited >= int64(tinyWait) || hasFailed(r)
+	return IsLarge(coflow.Bytes(r.Bytes)) || r.Queued+r.Waited >= int64(tinyWait) || hasFailed(r) || isAdopted(r)
 }
 
 // IsLarge reports whether a coflow matters by its bytes alone.
@@ -92,7 +92,8 @@ func IsLarge(n coflow.Bytes) bool { return n >= tinyBytes }
 func hasFailed(r *Record) bool { return !coflow.State(r.State).Finished() }
 
 // Write takes over the records of the coflows that have ended since its last call. It returns the next parcel, or nil if that
-// can wait. The final parcel leaves no sum open.
+// can wait. The final parcel leaves no sum open. The parcel's span vouches for the time before now, so the caller must still have
+// led at that time, and must keep to ToldWithin.
 func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 	if now < s.last.until-time.Minute { // The clock has been set back.
 		s.begin(now)
@@ -106,19 +107,23 @@ func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 			s.tenants[ownerOf(r)] = a
 		}
 		a.refill(now)
-		if r.Revises != 0 || Matters(r) && a.spent+1 <= tenantBurst {
+		if r.Late || Matters(r) && a.canSpend() {
 			a.spent = min(a.spent+1, tenantBurst)
 			own = append(own, r)
-		} else if !r.Recovered { // The last leader may have summed it.
-			a.sumFor(r).add(r)
-			a.crowded = a.crowded || Matters(r)
+			continue
+		}
+		key := a.sumFor(r)
+		a.sums[key].add(r)
+		a.crowded = a.crowded || Matters(r)
+		if len(a.sums[key].members) == maxMembers {
+			own, a.sums[key] = append(own, a.recordOf(ownerOf(r), key)), new(openSum)
 		}
 	}
 	if final || now-s.summedAt >= sumPeriod {
 		own, s.summedAt = append(own, s.OpenSums()...), now
 		maps.DeleteFunc(s.tenants, func(_ Owner, a *account) bool {
 			clear(a.sums)
-			a.crowded = false
+			a.mixed, a.crowded = 0, false
 			a.refill(now)
 			return a.spent == 0
 		})
@@ -133,9 +138,6 @@ func (s *Scribe) Write(now coflow.Time, ended []*Record, final bool) *Parcel {
 	return &Parcel{Span: s.last.stored(), Records: own}
 }
 
-// CloseSums has the next call of Write leave no sum open.
-func (s *Scribe) CloseSums() { s.summedAt = 0 }
-
 // claim is the higher, the more a coflow needs a record of its own.
 func claim(r *Record) int64 {
 	if hasFailed(r) {
@@ -148,18 +150,29 @@ func (a *account) refill(now coflow.Time) {
 	a.spent, a.spentAt = max(a.spent-tenantRate*max(now-a.spentAt, 0).Seconds(), 0), now
 }
 
-func (a *account) sumFor(r *Record) *openSum {
-	key := sumKey{r.Application, r.Application, r.Inferred}
-	if run := runPathOf(r); run != "" && (len(a.sums) < maxSums || a.sums[sumKey{run, r.Application, false}] != nil) {
-		key.name = run
-	}
-	if a.sums[key] == nil && len(a.sums) >= 2*maxSums {
-		key = sumKey{name: Others}
+func (a *account) canSpend() bool { return a.spent+1 <= tenantBurst }
+
+// sumFor opens a coflow's sum if need be.
+func (a *account) sumFor(r *Record) sumKey {
+	key := sumKey{cmp.Or(runPathOf(r), r.Application), r.Application, r.Inferred}
+	switch {
+	case a.sums[key] != nil || len(a.sums) < maxSums:
+	case a.canSpend():
+		a.spent++
+	default:
+		if key.name != r.Application {
+			key.name = r.Application + "/" + Others
+		}
+		if a.sums[key] == nil && a.mixed >= maxSums {
+			key = sumKey{name: Others, inferred: r.Inferred}
+		} else if a.sums[key] == nil {
+			a.mixed++
+		}
 	}
 	if a.sums[key] == nil {
 		a.sums[key] = new(openSum)
 	}
-	return a.sums[key]
+	return key
 }
 
 // runPathOf returns the first three parts of a registered coflow's name, if it has more.
@@ -175,27 +188,39 @@ func runPathOf(r *Record) string {
 func (s *Scribe) OpenSums() (records []*Record) {
 	for owner, a := range s.tenants {
 		for key, sum := range a.sums {
-			records = append(records, &Record{
-				Stamp:  1 + keyOf(fmt.Sprint(owner, key))&(maxOpenStamp-1),
-				Tenant: owner.Name, TenantNumber: uint32(owner.Number), TenantBranch: uint64(owner.Branch),
-				Name: key.name, Application: key.application, Inferred: key.inferred, BeganAt: sum.BeganAt, EndedAt: sum.EndedAt,
-				Bytes: sum.Bytes, BytesAreLowerBound: sum.BytesAreLowerBound, Summed: uint32(sum.Coflows), SummedTime: int64(sum.Took),
-				Queued: int64(sum.Queued), Alone: int64(sum.Alone), Waited: int64(sum.Waited), Ahead: Ahead(sum.Ahead), Crowded: a.crowded,
-				InDoubt: slices.Clip(sum.inDoubt.steps),
-			})
+			if sum.Coflows > 0 {
+				records = append(records, a.recordOf(owner, key))
+			}
 		}
 	}
 	return records
 }
 
-// IsProvisional reports whether a record has yet to go into a parcel.
+func (a *account) recordOf(owner Owner, key sumKey) *Record {
+	sum := a.sums[key]
+	r := &Record{
+		Stamp: 1 + keyOf(fmt.Sprint(owner, key))&(maxOpenStamp-1),
+		Name:  key.name, Application: key.application, Inferred: key.inferred, BeganAt: sum.BeganAt, EndedAt: sum.EndedAt,
+		Bytes: sum.Bytes, BytesAreLowerBound: sum.BytesAreLowerBound, Summed: uint32(sum.Coflows), SummedTime: int64(sum.Took),
+		Queued: int64(sum.Queued), Alone: int64(sum.Alone), Waited: int64(sum.Waited), Ahead: Ahead(sum.Ahead), Crowded: a.crowded,
+	}
+	owner.sign(r)
+	setMembers(r, sum.members)
+	return r
+}
+
+// IsProvisional reports whether a record has yet to go into a parcel, or a better one may still come from another member.
 func IsProvisional(r *Record) bool { return r.Stamp <= maxOpenStamp }
 
 // Unwritten is what a leader knows beyond its store.
 type Unwritten struct {
 	last    span
 	Records []*Record
+	// FormedAt is when the cluster was formed, if it is known to have had no coflow before.
+	FormedAt coflow.Time
+	// CopiedAt is the last time at which every other member had nothing more to give.
+	CopiedAt coflow.Time
 }
 
 // Unwritten returns the open sums, to which the caller adds the coflows that it has yet to write.
-func (s *Scribe) Unwritten() Unwritten { return Unwritten{s.last, s.OpenSums()} }
+func (s *Scribe) Unwritten() Unwritten { return Unwritten{last: s.last, Records: s.OpenSums()} }

@@ -5,8 +5,9 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
@@ -27,8 +28,10 @@ type Page struct {
 	Gaps    []Gap     // of the whole query, oldest first
 	Expired bool      // The first gap begins with records that are older than the store keeps.
 	IsCut   bool      // The first gap has records that did not fit.
+	IsMixed bool      // A gap has sums of several runs or applications, which may have coflows of the query's.
 	Problem error     // why some of the store could not be read, or nil
 
+	mixed   []Gap       // the times of those sums
 	longest coflow.Time // No coflow in the store took longer.
 }
 
@@ -50,9 +53,15 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	}
 	v := s.view()
 	inMemory := search{Query: q, below: cmp.Or(below, Place{math.MaxInt64, 0}), limit: limit, own: own.last}
+	var lookedUp []*Record
 	for _, p := range append(v.queue, &Parcel{Records: own.Records}) {
 		for _, r := range p.Records {
-			inMemory.offer(r)
+			if !inMemory.isLater(r) {
+				inMemory.offer(r)
+				if isLookedUp(r) {
+					lookedUp = append(lookedUp, r)
+				}
+			}
 		}
 	}
 	inMemory.trim()
@@ -62,8 +71,9 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	case s.searching <- struct{}{}:
 		go func(all search, segments []viewed) {
 			defer func() { <-s.searching }()
-			all.records = slices.Clone(all.records)
+			all.records, all.mixed = slices.Clone(all.records), slices.Clone(all.mixed)
 			all.segments(ctx, s, segments)
+			all.lookUp(ctx, s)
 			found <- all
 		}(inMemory, v.segments)
 	case <-ctx.Done():
@@ -75,17 +85,39 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 		result.problem = ctx.Err()
 	}
 
-	page := Page{Records: slices.DeleteFunc(result.records, isEmptied), Next: result.next, Problem: result.problem}
+	for _, r := range lookedUp {
+		result.late.add(r)
+	}
+	page := Page{Next: result.next, Problem: result.problem, mixed: result.mixed, Expired: asked != 0 && asked < q.Since}
 	for _, seg := range v.segments {
 		page.longest = max(page.longest, seg.longest)
 	}
 	v.segments = result.whole
-	page.Gaps = gapsOf(v.spans(), own.last, q.Since, now)
-	page.Expired = asked != 0 && asked < q.Since
-	if page.Expired {
-		page.Gaps = withGap(page.Gaps, asked, q.Since)
+	page.Gaps = gapsOf(v.spans(), own.last, max(q.Since, own.FormedAt), now)
+	for _, r := range result.records {
+		if r = result.late.apply(r); r == nil || !q.Matches(r) {
+			continue
+		}
+		if r.Recovered && r.Stamp > int64(own.CopiedAt) && isInGap(page.Gaps, coflow.Time(r.EndedAt)) {
+			r = proto.CloneOf(r)
+			r.Stamp = 0
+		}
+		page.Records = append(page.Records, r)
 	}
+	if page.Expired {
+		page.addGaps(Gap{asked, q.Since})
+	}
+	page.addMixed(nil)
 	return page
+}
+
+func (p *Page) addGaps(gaps ...Gap) { p.Gaps = joinGaps(append(p.Gaps, gaps...)) }
+
+// addMixed makes gaps of the mixed sums that this page and the ones before have met.
+func (p *Page) addMixed(before []Gap) {
+	p.mixed = joinGaps(append(p.mixed, before...))
+	p.IsMixed = len(p.mixed) > 0
+	p.addGaps(p.mixed...)
 }
 
 // All returns up to so many of the newest records that a query matches, from as many pages as there is time for. Any others make a gap.
@@ -93,13 +125,14 @@ func (s *Store) All(ctx context.Context, q Query, limit int, own Unwritten) Page
 	began := time.Now()
 	page := s.Search(ctx, q, Place{}, limit, own)
 	for len(page.Records) < limit && page.Next != (Place{}) && page.Problem == nil && time.Since(began) < GiveUpAfter/2 {
-		before := page.Records
-		page = s.Search(ctx, q, page.Next, limit-len(before), own)
-		page.Records = append(before, page.Records...)
+		before := page
+		page = s.Search(ctx, q, page.Next, limit-len(before.Records), own)
+		page.Records = append(before.Records, page.Records...)
+		page.addMixed(before.mixed)
 	}
 	page.IsCut = page.Next != (Place{})
 	if page.IsCut { // One that began before the cut may have ended at any time since.
-		page.Gaps = withGap(page.Gaps, max(q.Since, s.Now()-s.KeepFor), min(coflow.Time(page.Next.BeganAt)+page.longest, s.Now()))
+		page.addGaps(Gap{max(q.Since, s.Now()-s.KeepFor), min(coflow.Time(page.Next.BeganAt)+page.longest, s.Now())})
 	}
 	return page
 }
@@ -114,16 +147,52 @@ type search struct {
 	records []*Record
 	next    Place    // Records from below it are left for the next page.
 	whole   []viewed // the segments that have not failed it
+	late    lateFacts
+	mixed   []Gap
 	problem error
 }
 
+func (s *search) isLater(r *Record) bool {
+	return r.Stamp >= int64(s.own.until) && s.own.until != 0 && s.own.hasStamp(r.Stamp)
+}
+
+// sees reports whether a file had a record when the search began. All its readings must agree, or a coflow could leave its sum
+// for a record that the search has missed.
+func (s *search) sees(in viewed, r *Record) bool {
+	return !s.isLater(r) && slices.ContainsFunc(in.spans, func(sp span) bool { return sp.holds(r.Stamp) })
+}
+
 func (s *search) offer(r *Record) (matches bool) {
-	isLater := r.Stamp >= int64(s.own.until) && s.own.until != 0 && s.own.hasStamp(r.Stamp)
-	matches = !isLater && placeOf(r).compare(s.below) < 0 && s.Matches(r)
+	if placeOf(r).compare(s.below) >= 0 {
+		return false
+	}
+	matches = s.Matches(r)
 	if matches && placeOf(r).compare(s.next) >= 0 {
 		s.records = append(s.records, r)
+	} else if !matches && s.mayBeHiddenIn(r) {
+		s.mixed = append(s.mixed, Gap{coflow.Time(r.BeganAt), coflow.Time(r.EndedAt) + 1})
 	}
 	return matches
+}
+
+// lookUp finds what has been written late of the coflows in the records.
+func (s *search) lookUp(ctx context.Context, store *Store) {
+	all := rangesOf(s.records)
+	s.whole = slices.DeleteFunc(s.whole, func(seg viewed) bool {
+		ranges := slices.DeleteFunc(slices.Clone(all), func(ids idRange) bool { return !ids.overlaps(seg.late) })
+		if len(ranges) == 0 {
+			return false
+		}
+		err := store.use(ctx, seg.of, func(f *file, _ bool) error {
+			return f.eachLookedUp(ctx, ranges, s.Tenant, func(r *Record) {
+				if s.sees(seg, r) {
+					s.late.add(r)
+				}
+			})
+		})
+		s.problem = cmp.Or(s.problem, err)
+		return err != nil
+	})
 }
 
 func (s *search) trim() {
@@ -146,7 +215,7 @@ func (s *search) segments(ctx context.Context, store *Store, all []viewed) {
 		from := max(s.Since-seg.longest, coflow.Time(s.next.BeganAt), seg.firstBegan)
 		to := min(cmp.Or(s.Until, math.MaxInt64), coflow.Time(s.below.BeganAt), seg.lastBegan)
 		if from <= to && seg.lastEnded >= s.Since {
-			err := store.use(ctx, seg.of, func(f *file, sealed bool) error { return s.file(ctx, f, sealed, from, to) })
+			err := store.use(ctx, seg.of, func(f *file, sealed bool) error { seg.sealed = sealed; return s.file(ctx, f, seg, from, to) })
 			s.trim()
 			if err != nil {
 				s.problem = err
@@ -155,80 +224,4 @@ func (s *search) segments(ctx context.Context, store *Store, all []viewed) {
 		}
 		s.whole = append(s.whole, seg)
 	}
-}
-
-// file searches the records of one file that began between two times.
-func (s *search) file(ctx context.Context, f *file, sealed bool, from, to coflow.Time) error {
-	statement, arguments := "began BETWEEN ? AND ? AND ended >= ?", []int64{int64(from), int64(to), int64(s.Since)}
-	index := "by_began"
-	narrow := func(column string, value int64) {
-		statement, arguments, index = statement+" AND "+column+" = ?", append(arguments, value), "by_"+column
-	}
-	if s.Tenant != "" {
-		narrow("tenant", keyOf(s.Tenant))
-	}
-	if len(s.States) > 0 && !slices.ContainsFunc(s.States, func(state coflow.State) bool { return state.Finished() || state == coflow.Unknown }) {
-		statement, index = statement+" AND failure != 0", "by_failure"
-		if len(s.States) == 1 {
-			statement, arguments = statement+" AND failure = ?", append(arguments, int64(s.States[0]))
-		}
-	}
-	if s.ID != 0 {
-		narrow("id", int64(s.ID))
-	}
-	run := func(index, statement string, arguments []int64) error {
-		if !sealed {
-			index = "by_began"
-		}
-		matched, last := map[Place]bool{}, int64(0) // A coflow may have several records.
-		return f.eachRecord(ctx, "SELECT body FROM records INDEXED BY "+index+" WHERE "+statement+" ORDER BY began DESC", func(r *Record) bool {
-			if len(matched) > s.limit && r.BeganAt != last {
-				return false
-			}
-			if s.offer(r) {
-				matched[placeOf(r)], last = true, r.BeganAt
-			}
-			return true
-		}, arguments...)
-	}
-	keys := s.keys()
-	if len(keys) == 0 || s.ID != 0 {
-		return run(index, statement, arguments)
-	}
-	if !sealed { // One pass will do for all.
-		var either []string
-		for _, k := range keys {
-			either, arguments = append(either, k.column+" = ?"), append(arguments, k.value)
-		}
-		return run(index, statement+" AND ("+strings.Join(either, " OR ")+")", arguments)
-	}
-	for _, k := range keys {
-		if err := run("by_"+k.column, statement+" AND "+k.column+" = ?", append(slices.Clip(arguments), k.value)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type key struct {
-	column string
-	value  int64
-}
-
-// keys returns the values of which a record must have one, to have the query's name or application.
-func (q *Query) keys() []key {
-	path := cmp.Or(q.Name, strings.TrimSuffix(q.Application, "/"))
-	parts := partsOf(path)
-	switch slashes := strings.Count(path, "/"); {
-	case path == "":
-		return nil
-	case slashes >= 2:
-		return []key{{"part3", keyOf(runOf(parts))}}
-	case slashes == 1:
-		return []key{{"part2", keyOf(parts[1])}}
-	case q.Name != "":
-		return []key{{"part1", keyOf(path)}}
-	}
-	asRun := runOf([3]string{"spark", "", path})
-	return slices.Compact([]key{{"part1", keyOf(path)}, {"part2", keyOf(path)}, {"part3", keyOf(path)}, {"part3", keyOf(asRun)}})
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ const (
 	segmentName   = "v1-%012d.db"
 
 	// A record's body is a HistoryRecord. The other columns repeat parts of it, with texts as keyOf has them: its tenant, and the first
-	// three parts of its path. A failure is the state of a coflow that has not finished, and otherwise 0.
+	// three parts of its path. The third of a mixed sum is Others. A failure is the state of a coflow that has not finished, and otherwise 0.
 	schema = `
 		CREATE TABLE records (stamp INTEGER PRIMARY KEY, began INTEGER, ended INTEGER, id INTEGER, tenant INTEGER,
 			part1 INTEGER, part2 INTEGER, part3 INTEGER, failure INTEGER, body BLOB);
@@ -42,6 +43,9 @@ const (
 		CREATE INDEX by_part3 ON records (part3, began);
 		CREATE INDEX by_failure ON records (began) WHERE failure != 0;
 		UPDATE extent SET sealed = 1;`
+
+	// A file has this table once it has a record that isLookedUp accepts, with a row for each of that record's coflows.
+	lateSchema = `CREATE TABLE IF NOT EXISTS late (id INTEGER, stamp INTEGER, tenant INTEGER, PRIMARY KEY (id, stamp)) WITHOUT ROWID`
 
 	// The log of a file is synced and emptied at 256 KB, so that Raft's syncs never find much of it in their way. A crash may lose
 	// the newest parcels, whole and with their spans.
@@ -61,6 +65,7 @@ func isDamage(err error) bool {
 type contents struct {
 	spans                                     []span
 	firstBegan, lastBegan, lastEnded, longest coflow.Time
+	late                                      idRange // of the table late, or zero if there is none
 	sealed                                    bool
 	size                                      int64
 }
@@ -131,12 +136,17 @@ func (f *file) each(statement string, visit func(*sqlite3.Stmt) bool, arguments 
 		return err
 	}
 	defer s.Close()
+	return eachRow(s, visit, arguments...)
+}
+
+// eachRow leaves the statement ready for another run.
+func eachRow(s *sqlite3.Stmt, visit func(*sqlite3.Stmt) bool, arguments ...int64) error {
 	if err := bind(s, arguments...); err != nil {
 		return err
 	}
 	for s.Step() && visit(s) {
 	}
-	return s.Err()
+	return cmp.Or(s.Err(), s.Reset())
 }
 
 func bind(s *sqlite3.Stmt, arguments ...int64) error {
@@ -149,15 +159,25 @@ func bind(s *sqlite3.Stmt, arguments ...int64) error {
 }
 
 // eachRecord is each for a statement that selects bodies.
-func (f *file) eachRecord(ctx context.Context, statement string, visit func(*Record) bool, arguments ...int64) (err error) {
+func (f *file) eachRecord(ctx context.Context, statement string, visit func(*Record) bool, arguments ...int64) error {
 	defer f.SetInterrupt(f.SetInterrupt(ctx))
-	return errors.Join(f.each(statement, func(s *sqlite3.Stmt) bool {
+	s, _, err := f.Prepare(statement)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return eachBody(s, visit, arguments...)
+}
+
+func eachBody(s *sqlite3.Stmt, visit func(*Record) bool, arguments ...int64) (err error) {
+	failure := eachRow(s, func(s *sqlite3.Stmt) bool {
 		r := new(Record)
 		if proto.Unmarshal(s.ColumnRawBlob(0), r) != nil {
 			err = errDamaged
 		}
 		return err == nil && visit(r)
-	}, arguments...), err)
+	}, arguments...)
+	return errors.Join(failure, err)
 }
 
 func (f *file) contents() (c contents, err error) {
@@ -177,6 +197,15 @@ func (f *file) contents() (c contents, err error) {
 	err = f.each("SELECT stream, since, until FROM spans", func(s *sqlite3.Stmt) bool {
 		c.spans = append(c.spans, span{uint64(s.ColumnInt64(0)), at(s, 1), at(s, 2)})
 		return true
+	})
+	hasLate := false
+	err = errors.Join(err, f.each("SELECT 1 FROM sqlite_schema WHERE name = 'late'", func(*sqlite3.Stmt) bool { hasLate = true; return false }))
+	if err != nil || !hasLate {
+		return c, err
+	}
+	err = f.each("SELECT (SELECT min(id) FROM late), (SELECT max(id) FROM late)", func(s *sqlite3.Stmt) bool {
+		c.late = idRange{uint64(s.ColumnInt64(0)), uint64(s.ColumnInt64(1))}
+		return false
 	})
 	return c, err
 }
@@ -208,6 +237,8 @@ func (f *file) add(c contents, spans []span, records []*Record) (contents, error
 		parts, failure := partsOf(pathOf(r)), int64(0)
 		if r.Summed == 0 && hasFailed(r) {
 			failure = int64(r.State)
+		} else if isMixed(r) {
+			parts[2] = Others
 		}
 		err = bind(insert, r.Stamp, r.BeganAt, r.EndedAt, int64(r.Id), keyOf(r.Tenant), keyOf(parts[0]), keyOf(parts[1]), keyOf(runOf(parts)), failure)
 		if err = errors.Join(err, insert.BindBlob(10, body), insert.Exec()); err != nil {
@@ -216,6 +247,9 @@ func (f *file) add(c contents, spans []span, records []*Record) (contents, error
 		began, ended := coflow.Time(r.BeganAt), coflow.Time(r.EndedAt)
 		c.firstBegan, c.lastBegan = min(c.firstBegan, began), max(c.lastBegan, began)
 		c.lastEnded, c.longest = max(c.lastEnded, ended), max(c.longest, ended-began)
+	}
+	if c.late, err = f.addLookedUp(c.late, records); err != nil {
+		return c, err
 	}
 	was := c.spans
 	c.spans = joined(was, spans)
@@ -234,6 +268,33 @@ func (f *file) add(c contents, spans []span, records []*Record) (contents, error
 	}
 	c.size = f.size()
 	return c, err
+}
+
+// addLookedUp fills the table late, and returns its new range.
+func (f *file) addLookedUp(all idRange, records []*Record) (idRange, error) {
+	if !slices.ContainsFunc(records, isLookedUp) {
+		return all, nil
+	}
+	if err := f.Exec(lateSchema); err != nil {
+		return all, err
+	}
+	insert, _, err := f.Prepare("INSERT OR IGNORE INTO late VALUES (?, ?, ?)")
+	if err != nil {
+		return all, err
+	}
+	defer insert.Close()
+	for _, r := range records {
+		if !isLookedUp(r) {
+			continue
+		}
+		for m := range coflowsOf(r) {
+			if err := errors.Join(bind(insert, int64(m.id), r.Stamp, keyOf(r.Tenant)), insert.Exec()); err != nil {
+				return all, err
+			}
+			all = all.with(m.id)
+		}
+	}
+	return all, nil
 }
 
 // seal must be followed by close.

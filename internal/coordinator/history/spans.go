@@ -9,8 +9,12 @@ import (
 	storev1 "github.com/shufflefair/shufflefair/proto/shufflefair/store/v1"
 )
 
-// recordedWithin is how long after its end a coflow may take to get into a record, or into a sum that has a stamp.
-const recordedWithin = sumPeriod + 5*time.Second
+// ToldWithin is how far the time that Scribe.Write is given may be past the end of a coflow that it has yet to be told of.
+const ToldWithin = 4 * time.Second
+
+// recordedWithin follows from that: a stream has all its leader's coflows that ended so long before its last stamp. A second is
+// left for the stamps of one parcel.
+const recordedWithin = sumPeriod + ToldWithin + time.Second
 
 // A span stands for all the records of one stream whose stamps are from since, and before until.
 type span struct {
@@ -71,7 +75,8 @@ func (s span) without(others []span) (parts []span) {
 type Gap struct{ Since, Until coflow.Time }
 
 // gapsOf returns the gaps that joined spans leave between two times. The newest end of a span lacks what its leader had yet to
-// record, unless that is the leader which is asked: current is its last span.
+// record, unless that is the leader which is asked: current is its last span. No other stream has those coflows, so none covers
+// that end, whatever the two leaders' clocks said.
 func gapsOf(spans []span, current span, since, now coflow.Time) (gaps []Gap) {
 	var covered []span
 	for _, s := range spans {
@@ -79,22 +84,30 @@ func gapsOf(spans []span, current span, since, now coflow.Time) (gaps []Gap) {
 		case s.stream == current.stream && s.until >= current.until:
 			covered = append(covered, span{0, s.since, now})
 		case s.until <= now+time.Minute: // A clock that was far ahead must not hide later gaps.
-			covered = append(covered, span{0, s.since, s.until - recordedWithin})
+			covered = append(covered, span{0, s.since, s.until})
+			gaps = append(gaps, Gap{max(s.until-recordedWithin, s.since, since), min(s.until, now)})
 		}
 	}
 	for _, s := range (span{0, since, now}).without(joined(covered)) {
 		gaps = append(gaps, Gap{s.since, s.until})
 	}
-	return gaps
+	return joinGaps(gaps)
 }
 
-// withGap adds all the time before some moment to gaps, from since on.
-func withGap(gaps []Gap, since, until coflow.Time) []Gap {
-	if since >= until {
-		return gaps
+// joinGaps returns the fewest gaps that cover the same, oldest first.
+func joinGaps(gaps []Gap) (all []Gap) {
+	var spans []span
+	for _, g := range gaps {
+		spans = append(spans, span{0, g.Since, g.Until})
 	}
-	for len(gaps) > 0 && gaps[0].Since <= until {
-		until, gaps = max(until, gaps[0].Until), gaps[1:]
+	for _, s := range joined(spans) {
+		all = append(all, Gap{s.since, s.until})
 	}
-	return slices.Insert(gaps, 0, Gap{since, until})
+	return all
+}
+
+// isInGap takes joined gaps.
+func isInGap(gaps []Gap, at coflow.Time) bool {
+	i, _ := slices.BinarySearchFunc(gaps, at, func(g Gap, at coflow.Time) int { return cmp.Compare(g.Until, at) })
+	return i < len(gaps) && gaps[i].Since <= at
 }

@@ -118,7 +118,7 @@ func (s *Store) Close() {
 func (s *Store) Offer(p *Parcel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue, s.queued = append(s.queue, p), s.queued+1+len(p.Records)
+	s.queue, s.queued = append(s.queue, p), s.queued+1+weightOf(p.Records...)
 	for s.queued > maxQueued && len(s.queue) > 1 {
 		s.dequeue(s.queue[0])
 	}
@@ -127,7 +127,7 @@ func (s *Store) Offer(p *Parcel) {
 
 func (s *Store) dequeue(p *Parcel) {
 	if len(s.queue) > 0 && s.queue[0] == p {
-		s.queue[0], s.queue, s.queued = nil, s.queue[1:], s.queued-1-len(p.Records)
+		s.queue[0], s.queue, s.queued = nil, s.queue[1:], s.queued-1-weightOf(p.Records...)
 	}
 }
 

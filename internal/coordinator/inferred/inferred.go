@@ -55,10 +55,13 @@ type Part struct {
 	latest  wire.Burst
 }
 
-// Delivered is how many bytes have arrived.
+// Delivered is how many bytes have arrived. An external server has no port to say so, and has what its clients' ports have sent.
 func (c *Coflow) Delivered() (n coflow.Bytes) {
 	for _, p := range c.Parts {
 		n += p.Ports[coflow.Ingress].Bytes
+		if c.Ports == coflow.ExternalPorts {
+			n += p.Ports[coflow.Egress].Bytes
+		}
 	}
 	return n
 }

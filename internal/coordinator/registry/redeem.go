@@ -30,6 +30,9 @@ func (r *Registry) Expects(id coflow.ID) bool {
 	return provisional || r.StateOf(id) == coflow.Active
 }
 
+// IsAdopted reports whether a coflow still has the name that its adoption gave it.
+func IsAdopted(c Coflow) bool { return strings.HasPrefix(c.Name, fmt.Sprint("ticket-", c.ID)) }
+
 // CheckRedeem returns what applying x would give, if that would change nothing.
 func (r *Registry) CheckRedeem(x Redeem) (_ Coflow, changes bool, _ error) {
 	if err := Register(x).Validate(); err != nil && x.Name != "" {
@@ -42,7 +45,7 @@ func (r *Registry) CheckRedeem(x Redeem) (_ Coflow, changes bool, _ error) {
 	if c == nil || c.Tenant != x.Tenant {
 		return Coflow{}, false, fmt.Errorf("%w: the provisional ticket of coflow %d has been used or has expired: register again, and repeat its flows", ErrConflict, x.ID)
 	}
-	if isAdopted := strings.HasPrefix(c.Name, fmt.Sprint("ticket-", c.ID)); x.Name == "" || isAdopted && x.Name != c.Name {
+	if x.Name == "" || IsAdopted(c.Coflow) && x.Name != c.Name {
 		return c.Coflow, x.Name != "", nil
 	}
 	if named, exists := r.Named(x.Tenant, x.Name); exists {

@@ -86,7 +86,8 @@ func parseMoment(flag, text string, now time.Time) (*timestamppb.Timestamp, erro
 	return nil, badInputf("--%s %q is no time: write it like 2h, 3d, 14:00, 2027-01-31 or 2027-01-31T14:00", flag, text)
 }
 
-// eachRecordPage visits up to limit records, or all if that is 0, and returns the page that says most of what they may lack.
+// eachRecordPage visits up to limit records, or all if that is 0, and returns the page that says most of what they may lack,
+// with the gaps of all pages.
 // The time limit holds for each page, since an export may be long.
 func eachRecordPage(cmd *cobra.Command, c *client.Client, filter *apiv1.RecordFilter, limit int, visit func([]*apiv1.Record) error) (*apiv1.ListRecordsResponse, error) {
 	const pageSize = 1000
@@ -102,14 +103,31 @@ func eachRecordPage(cmd *cobra.Command, c *client.Client, filter *apiv1.RecordFi
 		if err != nil {
 			return nil, err
 		}
-		if lengthOf(page.Gaps) > lengthOf(lacking.Gaps) {
+		gaps := lacking.Gaps
+		if lengthOf(page.Gaps) > lengthOf(gaps) {
 			lacking = page
+		} else {
+			gaps = page.Gaps
 		}
+		lacking.Gaps = withGaps(lacking.Gaps, gaps)
 		seen, request.Page = seen+len(page.Records), page.Next
 		if err := visit(page.Records); err != nil || page.Next == "" || seen == limit && limit > 0 {
 			return lacking, err
 		}
 	}
+}
+
+// withGaps returns the fewest gaps that cover two lists, oldest first. Only the page that meets a mixed sum or a bad file names it.
+func withGaps(some, others []*apiv1.Gap) (all []*apiv1.Gap) {
+	byStart := func(a, b *apiv1.Gap) int { return a.Since.AsTime().Compare(b.Since.AsTime()) }
+	for _, g := range slices.SortedFunc(slices.Values(slices.Concat(some, others)), byStart) {
+		if last := len(all) - 1; last < 0 || all[last].Until.AsTime().Before(g.Since.AsTime()) {
+			all = append(all, g)
+		} else if all[last].Until.AsTime().Before(g.Until.AsTime()) {
+			all[last].Until = g.Until
+		}
+	}
+	return all
 }
 
 func lengthOf(gaps []*apiv1.Gap) (seconds float64) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/host/usage"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
@@ -20,6 +21,7 @@ type External struct {
 	port    *lanePort
 	segment coflow.Bytes // the least grant that is of any use
 	taken   coflow.Bytes // See TakeGrants.
+	shared  coflow.Bytes // offset, when it was last added to its tenant's share
 }
 
 // Externals are a host's.
@@ -27,6 +29,7 @@ type Externals struct {
 	all     []*External
 	ports   [2]*lanePort
 	coflows *Coflows
+	usage   *usage.Book
 	opened  coflow.FlowID
 }
 
@@ -55,6 +58,7 @@ func (es *Externals) Close(now coflow.Time, e *External) {
 		return
 	}
 	e.ended = true
+	es.addToShare(e, 0)
 	e.port.leave(now, &e.flow)
 	e.portCoflow().Open--
 	es.coflows.flows--
@@ -134,8 +138,21 @@ func matchExternals(now coflow.Time, flows []*gate.Flow) []*gate.Flow {
 func (es *Externals) review(now coflow.Time) {
 	for _, e := range es.all {
 		e.port.reviewFlow(now, &e.flow)
+		es.addToShare(e, e.port.gate.Entitled(&e.gated).Over(gate.ReviewPeriod))
 		if e.backlogged() && now-max(e.movedAt, e.backloggedAt) >= probeAfter && e.port.terms.Rules().Promises() {
 			e.port.gate.ProbeFor(now, &e.gated, e.Peer, max(e.segment, 1))
 		}
+	}
+}
+
+// addToShare counts a download as received. An upload is received by no host.
+func (es *Externals) addToShare(e *External, entitled coflow.Bytes) {
+	if e.side == coflow.Ingress {
+		received := e.offset - e.shared
+		if e.port.terms.Observing() {
+			entitled = 0
+		}
+		es.usage.AddShare(e.Tenant(), received, min(entitled, received+max(e.ready-e.offset, 0)))
+		e.shared = e.offset
 	}
 }

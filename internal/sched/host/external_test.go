@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 const externalSegment = 1500
@@ -81,10 +80,8 @@ func TestAnotherLifeEndsExternalFlows(t *testing.T) {
 	h.Externals.Close(s.now, e)
 }
 
+// ZO23
 func TestADownloadFromAnExternalServerIsInItsTenantsShare(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO23", Symptom: "the tenant has received 0 bytes"}) {
-		return
-	}
 	s := newLaneNet(t, 2)
 	granted, _ := s.greedy(time.Second, s.hosts[1].Externals.Open(s.now, inferred(1), coflow.Ingress))
 	var received coflow.Bytes

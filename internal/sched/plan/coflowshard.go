@@ -81,6 +81,8 @@ type activeCoflow struct {
 	statedHosts int
 	admittedAt  coflow.Time
 	shard       *coflowShard
+
+	pasts map[coflow.Host]hostsPast // nil until it loses sight of a host
 }
 
 func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {

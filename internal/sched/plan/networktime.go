@@ -28,9 +28,55 @@ func (t *NetworkTime) Add(host coflow.Host, ports *[2]wire.PortCoflow, capacity 
 // Waited is the time that went to other traffic, or to faults.
 func (t NetworkTime) Waited() time.Duration { return max(t.Busy-t.Alone, 0) }
 
+// A hostsPast is what a host has reported of a coflow in sessions that are over. Each agent counts from 0, and goes on counting
+// through a silence.
+type hostsPast struct {
+	earlier, last [2]wire.PortCoflow // of the agents before the last session's, and of that session
+	session       uint32
+	heardAt       coflow.Time
+}
+
+// keepPast comes before a host's ports are dropped.
+func (c *activeCoflow) keepPast(hc *hostCoflow) {
+	if hc.ports[coflow.Egress].Bytes == 0 && hc.ports[coflow.Ingress].Busy == 0 {
+		return
+	}
+	if c.pasts == nil {
+		c.pasts = map[coflow.Host]hostsPast{}
+	}
+	c.pasts[hc.id] = hostsPast{c.pasts[hc.id].earlier, hc.ports, hc.session, hc.heardAt}
+}
+
+// resumePast comes before a session's first row. A backlog that had no agent has waited for that fault.
+func (c *activeCoflow) resumePast(now coflow.Time, hc *hostCoflow) {
+	past, has := c.pasts[hc.id]
+	if !has {
+		return
+	}
+	if past.session < hc.host.firstSession {
+		past.earlier = addPorts(past.earlier, past.last)
+		if past.last[coflow.Ingress].Backlogged > 0 {
+			past.earlier[coflow.Ingress].Busy += now - past.heardAt
+		}
+	}
+	c.pasts[hc.id] = hostsPast{earlier: past.earlier}
+}
+
+// addPorts adds up only what a NetworkTime takes.
+func addPorts(a, b [2]wire.PortCoflow) (sum [2]wire.PortCoflow) {
+	for side := range sum {
+		sum[side].Bytes, sum[side].Busy = a[side].Bytes+b[side].Bytes, a[side].Busy+b[side].Busy
+	}
+	return sum
+}
+
 func (c *activeCoflow) networkTime() (t NetworkTime) {
 	for hc := range c.hosts.all {
-		t.Add(hc.id, &hc.ports, hc.host.portRate())
+		ports := &hc.ports
+		if past, has := c.pasts[hc.id]; has {
+			ports = new(addPorts(addPorts(past.earlier, past.last), hc.ports))
+		}
+		t.Add(hc.id, ports, hc.host.portRate())
 	}
 	return t
 }

@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: open. No fix was tried, and the causes come from reading.
+Status: mended by [one rule](../../decisions/late-records-are-joined-on-reading.md), with LG2 and LG3.
 
 **Found by** the second reader of [the revisions of records](../../decisions/a-record-follows-its-coflow.md), on real daemons. Each needs a coflow that ends while its hosts are cut off, so that its count comes late. `usage` and `show` were right throughout.
 
@@ -14,4 +14,8 @@ Status: open. No fix was tried, and the causes come from reading.
 | XJ2 | Then four final records fall from 3.2 MB to "at least 1.2 MB". | 3 of 3 | A record that is not `Recovered` is preferred to one with more bytes. | it ends as short |
 | XJ3 | The home's cut outlasts `retain-for`, and the record keeps the name `ticket-ID`. | 3 of 3 | Only the renaming of a coflow that is still kept tells the history. | yes |
 
-XJ4 is the revisions' own doing. They stay, since without them a large coflow is summed as empty with no failover at all.
+XJ4 was the revisions' own doing.
+
+**Fix.** A leader no longer rewrites a sum. It writes what the log says of the coflow, and each search takes that coflow out of the sum that lists it. For XJ3, an adopted coflow always gets a record of its own, and a redemption that the log refuses for a forgotten coflow still brings that record its name.
+
+**Tests.** `TestEveryEndingIsInOneRecordOrSumWithItsFinalCountAndName`, which now has leaders that die before they follow a count and parcels that come at any time; `TestAForgottenCoflowStillGetsItsName`, `TestACoflowThatTurnsOutLargeLeavesAFullSum` (LG2) and `TestARenamedCoflowIsNotFoundByItsOldName` (LG3).

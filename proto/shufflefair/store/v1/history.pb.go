@@ -57,14 +57,15 @@ type HistoryRecord struct {
 	WorstIsEgress bool   `protobuf:"varint,22,opt,name=worst_is_egress,json=worstIsEgress" json:"worst_is_egress,omitempty"`
 	// The parts of waited that have been traced to tenants, the largest first.
 	Ahead []*HistoryWait `protobuf:"bytes,23,rep,name=ahead" json:"ahead,omitempty"`
-	// It ended under an earlier leader, so alone and waited may be too low.
+	// Its leader did not hear all that its hosts had to say, so alone and waited may be too low.
 	Recovered bool `protobuf:"varint,24,opt,name=recovered" json:"recovered,omitempty"`
 	// The sum has coflows that matter, since their tenant had too many.
 	Crowded bool `protobuf:"varint,25,opt,name=crowded" json:"crowded,omitempty"`
-	// The stamp of the first record that this one takes the place of, or 0. Of several, the last counts.
-	Revises int64 `protobuf:"varint,26,opt,name=revises" json:"revises,omitempty"`
-	// The IDs of those of a sum's coflows whose counts or names may still change, each as its difference from the one before.
-	InDoubt       []int64 `protobuf:"zigzag64,27,rep,packed,name=in_doubt,json=inDoubt" json:"in_doubt,omitempty"`
+	// Another record or sum may have its coflow. With no ID, it only raises the counts of its members in the sums that have them.
+	Late bool `protobuf:"varint,26,opt,name=late" json:"late,omitempty"`
+	// A sum's registered coflows: each one's ID as its difference from the one before, and its bytes.
+	MemberSteps   []uint64 `protobuf:"varint,27,rep,packed,name=member_steps,json=memberSteps" json:"member_steps,omitempty"`
+	MemberBytes   []int64  `protobuf:"varint,28,rep,packed,name=member_bytes,json=memberBytes" json:"member_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,16 +275,23 @@ func (x *HistoryRecord) GetCrowded() bool {
 	return false
 }
 
-func (x *HistoryRecord) GetRevises() int64 {
+func (x *HistoryRecord) GetLate() bool {
 	if x != nil {
-		return x.Revises
+		return x.Late
 	}
-	return 0
+	return false
 }
 
-func (x *HistoryRecord) GetInDoubt() []int64 {
+func (x *HistoryRecord) GetMemberSteps() []uint64 {
 	if x != nil {
-		return x.InDoubt
+		return x.MemberSteps
+	}
+	return nil
+}
+
+func (x *HistoryRecord) GetMemberBytes() []int64 {
+	if x != nil {
+		return x.MemberBytes
 	}
 	return nil
 }
@@ -520,7 +528,7 @@ var File_shufflefair_store_v1_history_proto protoreflect.FileDescriptor
 
 const file_shufflefair_store_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\"shufflefair/store/v1/history.proto\x12\x14shufflefair.store.v1\"\x94\x06\n" +
+	"\"shufflefair/store/v1/history.proto\x12\x14shufflefair.store.v1\"\xb9\x06\n" +
 	"\rHistoryRecord\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -549,9 +557,10 @@ const file_shufflefair_store_v1_history_proto_rawDesc = "" +
 	"\x0fworst_is_egress\x18\x16 \x01(\bR\rworstIsEgress\x127\n" +
 	"\x05ahead\x18\x17 \x03(\v2!.shufflefair.store.v1.HistoryWaitR\x05ahead\x12\x1c\n" +
 	"\trecovered\x18\x18 \x01(\bR\trecovered\x12\x18\n" +
-	"\acrowded\x18\x19 \x01(\bR\acrowded\x12\x18\n" +
-	"\arevises\x18\x1a \x01(\x03R\arevises\x12\x19\n" +
-	"\bin_doubt\x18\x1b \x03(\x12R\ainDoubt\"9\n" +
+	"\acrowded\x18\x19 \x01(\bR\acrowded\x12\x12\n" +
+	"\x04late\x18\x1a \x01(\bR\x04late\x12!\n" +
+	"\fmember_steps\x18\x1b \x03(\x04R\vmemberSteps\x12!\n" +
+	"\fmember_bytes\x18\x1c \x03(\x03R\vmemberBytes\"9\n" +
 	"\vHistoryWait\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"Q\n" +

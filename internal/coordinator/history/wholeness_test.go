@@ -29,24 +29,15 @@ func (w *world) write(s *Store, records ...*Record) {
 	w.awaitDrained(s)
 }
 
-func (w *world) amend(s *Store, was, is *Record) {
-	records, _, _, err := s.Amend(w.Context(), []Amendment{{was, is}}, w.scribe.Unwritten())
+func (w *world) amend(s *Store, all ...*Record) {
+	records, err := s.Amend(w.Context(), all, w.scribe.Unwritten())
 	if err != nil {
 		w.Fatal(err)
 	}
 	w.write(s, records...)
 }
 
-// found reads the store's files with no limit of time, so that a busy machine cannot change the answer.
-func (w *world) found(s *Store, q Query) []*Record {
-	all := search{Query: q, below: Place{int64(coflow.Never), 0}, limit: maxAmended}
-	for _, seg := range s.view().segments {
-		if err := s.use(w.Context(), seg.of, func(f *file, sealed bool) error { return all.file(w.Context(), f, sealed, 0, coflow.Never) }); err != nil {
-			w.Fatal(err)
-		}
-	}
-	return slices.DeleteFunc(inOrder(all.records), isEmptied)
-}
+func (w *world) found(s *Store, q Query) []*Record { return w.list(s, q, maxAmended).Records }
 
 func (w *world) expectGapAt(s *Store, at coflow.Time) {
 	gaps := gapsOf(s.view().spans(), w.scribe.last, dawn, w.time())
@@ -55,27 +46,23 @@ func (w *world) expectGapAt(s *Store, at coflow.Time) {
 	}
 }
 
+// ZC6. The leader's clock for the scribe stands still from its pause on, which the coordinator's tests check.
 func TestALeaderThatWakesFromAPauseLeavesItsOwnGap(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZC6", Symptom: "a lost coflow is in no gap"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	w.write(s)
 	paused, lostAt := w.scribe, w.time() // The leader never takes the endings of its last second.
 	w.now.Add(int64(2 * time.Second))
-	w.scribe = NewScribe(2, w.time())
+	w.scribe = NewScribe(2, lostAt-time.Minute) // The next one's clock is behind.
 	w.write(s)
 	w.now.Add(int64(time.Minute))
-	s.Offer(paused.Write(w.time(), nil, true))
+	s.Offer(paused.Write(lostAt+ToldWithin, nil, true))
 	w.write(s)
 	w.expectGapAt(s, lostAt)
 }
 
+// ZO22
 func TestALeaderThatWakesFromAPauseLeavesItsSuccessorsGap(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO22", Symptom: "a lost coflow is in no gap"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	w.write(s)
@@ -93,10 +80,8 @@ func TestALeaderThatWakesFromAPauseLeavesItsSuccessorsGap(t *testing.T) {
 	w.expectGapAt(s, lostAt)
 }
 
+// ZC7
 func TestASearchForOneOfManyRunsFindsItsSumOrNamesAGap(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZC7", Symptom: "runs have neither a sum nor a gap"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	var runs []string
@@ -117,19 +102,53 @@ func TestASearchForOneOfManyRunsFindsItsSumOrNamesAGap(t *testing.T) {
 	}
 }
 
-func TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturns(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZR8", Symptom: "a final record has changed"}) {
-		return
+// ZC7
+func TestASearchForARunInAMixedSumNamesAGap(t *testing.T) {
+	w := newWorld(t)
+	s := w.open(Config{})
+	var records []*Record
+	for range tenantBurst { // They leave the tenant no record for further sums.
+		records = append(records, w.ended("etl/large/run/stage", coflow.GB))
+		records[len(records)-1].Waited = 1
 	}
+	const runs = 3 * maxSums
+	for i := range runs {
+		r := w.ended(fmt.Sprintf("etl/app-%d/run-%d/stage-0", i, i), 1)
+		r.Application = fmt.Sprint("etl/app-", i)
+		records = append(records, r)
+	}
+	w.write(s, records...)
+	w.now.Add(int64(24 * time.Hour)) // The next parcel has the file sealed.
+	w.write(s)
+	var found int
+	for i := range runs {
+		page := w.list(s, Query{Tenant: "etl", Application: fmt.Sprint("run-", i)}, 100)
+		found += len(page.Records)
+		if len(page.Records) == 0 && !page.IsMixed || len(page.Gaps) == 0 && page.IsMixed {
+			t.Errorf("run %d has neither a sum nor a gap", i)
+		}
+	}
+	if other := w.list(s, Query{Tenant: "ads", Application: "run-1"}, 100); found != maxSums || len(other.Gaps) > 0 {
+		t.Errorf("%d runs have sums, and another tenant has the gaps %v", found, other.Gaps)
+	}
+}
+
+// ZR8
+func TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturns(t *testing.T) {
 	w := newWorld(t)
 	s := w.open(Config{})
 	original := w.ended("q", coflow.GB)
 	remade := proto.CloneOf(original)
-	original.Waited, remade.Recovered = int64(time.Second/2), true
+	original.Waited, remade.Recovered, remade.Late = int64(time.Second/2), true, true
 	withheld := w.scribe.Write(w.time(), []*Record{original}, true)
 	w.scribe = NewScribe(2, w.time())
 	w.write(s, remade)
 	before := w.found(s, Query{})[0]
+	copied := w.scribe.Unwritten()
+	copied.CopiedAt = w.time() + time.Second
+	if got := s.Search(t.Context(), Query{}, Place{}, 1, copied).Records[0]; IsProvisional(got) {
+		t.Errorf("no member has a better record, and %v is still provisional", got)
+	}
 	s.Offer(withheld)
 	w.awaitDrained(s)
 	if after := w.found(s, Query{})[0]; !IsProvisional(before) && after.Waited != before.Waited {
@@ -137,23 +156,21 @@ func TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturns(t *testing.T) {
 	}
 }
 
+// LG2
 func TestACoflowThatTurnsOutLargeLeavesAFullSum(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LG2", Symptom: "the history has 1026 coflows"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	var records []*Record
-	for range maxInDoubt + 1 {
+	for range maxMembers + 1 {
 		r := w.ended("q", 1)
 		r.BytesAreLowerBound = true
 		records = append(records, r)
 	}
 	w.write(s, records...) // That leaves them in the order in which they were summed.
-	was := records[maxInDoubt]
+	was := records[maxMembers]
 	is := proto.CloneOf(was)
 	is.Bytes = int64(coflow.GB)
-	w.amend(s, was, is)
+	w.amend(s, is)
 	var sum Sum
 	for _, r := range w.found(s, Query{}) {
 		sum.Add(r)
@@ -163,17 +180,15 @@ func TestACoflowThatTurnsOutLargeLeavesAFullSum(t *testing.T) {
 	}
 }
 
+// LG3
 func TestARenamedCoflowIsNotFoundByItsOldName(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "LG3", Symptom: "the old name finds"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	was := w.ended("ticket-1", coflow.GB)
 	w.write(s, was)
 	is := proto.CloneOf(was)
 	is.Name = "nightly"
-	w.amend(s, was, is)
+	w.amend(s, is)
 	if got := w.found(s, Query{Name: is.Name}); len(got) != 1 {
 		t.Fatalf("the new name gives %v", got)
 	}
@@ -182,10 +197,8 @@ func TestARenamedCoflowIsNotFoundByItsOldName(t *testing.T) {
 	}
 }
 
+// ZW10
 func TestASparkApplicationIsFoundByANameWithASpace(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZW10", Symptom: "its own name finds 0 records"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	w.write(s, w.ended("spark/Nightly-ETL/app-7-9f3a/alice/query-1/stage-0.0", coflow.GB)) // The plugin spells it so.
@@ -221,10 +234,8 @@ func TestOneTenantsRecordsDoNotPushOutAnothers(t *testing.T) {
 	}
 }
 
+// ZG6
 func TestASearchByApplicationDoesNotReadOtherTenantsRecords(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZG6", Symptom: "pages with the application"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{})
 	w.write(s, w.ended("spark/nightly/run-1", coflow.GB))
@@ -233,8 +244,8 @@ func TestASearchByApplicationDoesNotReadOtherTenantsRecords(t *testing.T) {
 	w.write(s)
 	pagesRead := func(q Query) (pages int64) {
 		one := search{Query: q, below: Place{int64(coflow.Never), 0}, limit: 100}
-		err := s.use(t.Context(), s.view().segments[0].of, func(f *file, sealed bool) (err error) {
-			if err = one.file(t.Context(), f, sealed, 0, coflow.Never); err == nil {
+		err := s.use(t.Context(), s.view().segments[0].of, func(f *file, _ bool) (err error) {
+			if err = one.file(t.Context(), f, s.view().segments[0], 0, coflow.Never); err == nil {
 				pages, _, err = f.Status(sqlite3.DBSTATUS_CACHE_MISS, false)
 			}
 			return err

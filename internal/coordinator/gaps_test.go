@@ -12,15 +12,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // A restored cluster cannot know what its lost disks had, so all of its past is a gap.
+// ZO21
 func TestARestoreAfterAnEmptyStartNamesThePastAsAGap(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZO21", Symptom: "yesterday passes for complete", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	ctx, admin := patient(t), connect(t, c, "admin")
@@ -45,10 +42,8 @@ func TestARestoreAfterAnEmptyStartNamesThePastAsAGap(t *testing.T) {
 	}
 }
 
+// ZG10
 func TestASearchThatWaitsForOtherTenantsStillReadsTheDisk(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZG10", Symptom: "after its wait it lists 0 records", Parallel: true}) {
-		return
-	}
 	t.Parallel()
 	c := coordinatortest.New(t, 1)
 	job, leader := connect(t, c, "ads"), c.Members[0]
@@ -71,5 +66,20 @@ func TestASearchThatWaitsForOtherTenantsStillReadsTheDisk(t *testing.T) {
 	must(0, <-answered)(t)
 	if len(page.Records) != 1 {
 		t.Errorf("after its wait it lists %d records, and says %q", len(page.Records), page.MayLack)
+	}
+}
+
+// ZC6, ZO8 and ZO22. A stream's span vouches for its time, so it must end where its leader's majority did.
+func TestALeaderVouchesForNoTimeAfterItsLastMajority(t *testing.T) {
+	t.Parallel()
+	c := coordinatortest.New(t, 3)
+	cancelled(t, connect(t, c, "ads"), "before")
+	old := c.Leader(t)
+	vouchedUpTo := c.Members[old].WatchChronicle()
+	c.Cut(old)
+	cutAt := time.Now()
+	coordinatortest.Eventually(t, "the leader to step down", func() bool { return !c.Members[old].Stats().Leading })
+	if upTo := vouchedUpTo(); upTo.After(cutAt.Add(time.Millisecond)) {
+		t.Errorf("it was cut off at %v, and vouches for the time up to %v", cutAt, upTo)
 	}
 }
