@@ -46,11 +46,11 @@ func (a *Agent) AwaitOutage(ctx context.Context) bool {
 	}
 }
 
-// MayBeDelivered is [host.Coflows.MayBeDelivered].
-func (a *Agent) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
+// MayBeDelivered is [host.Counts.MayBeDelivered].
+func (a *Agent) MayBeDelivered(id coflow.ID, acceptBroken, hasSigned bool) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.core.Coflows.MayBeDelivered(id, acceptBroken)
+	return a.core.Counts.MayBeDelivered(id, acceptBroken, hasSigned)
 }
 
 // DepositCall reports whether another host's home has synced a call before ctx has ended. None takes more than wire.MaxText.

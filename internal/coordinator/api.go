@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/shufflefair/shufflefair/internal/auth/trust"
+	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/coordinator/registry"
 	"github.com/shufflefair/shufflefair/internal/coordinator/web"
 	"github.com/shufflefair/shufflefair/internal/net/budget"
@@ -79,6 +80,7 @@ type call struct {
 	generation *uint64         // of an administrator's call, if it carries one
 	id         uint64          // shared by all copies of an administrator's call, or 0
 	news       *home.News      // if set, takes what the commit of a registration says to its home
+	witnesses  []coflow.Host   // in a seal that a home has handed over, as in registry.Seal
 }
 
 type (

@@ -248,6 +248,9 @@ func (s coflowService) HandOver(ctx context.Context, request *apiv1.HandOverRequ
 			return nil, errNotItsHome
 		}
 	}
+	if request.Witnessed {
+		c.witnesses = []coflow.Host{agent.Host}
+	}
 	registration := request.Registration
 	if request.Spent != nil {
 		return new(apiv1.HandOverResponse), c.term.release(ctx, agent.Host, request.Spent.FirstIds)

@@ -1016,3 +1016,5 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZC7: A search lacked runs that shared a sum](counts/a-search-lacked-runs-that-shared-a-sum.md)
 - 2027-01-10 [ZO16, ZW14, ZO23, ZW10: Records lacked a wait, uploads and a name](counts/records-lacked-waits-uploads-and-names.md)
 - 2027-01-10 [ZG6, ZG10: One tenant's records and searches spoilt another's](counts/one-tenants-searches-emptied-anothers.md)
+- 2027-01-10 [ZG11: One tenant's records pushed out all others'](counts/one-tenants-records-pushed-out-all.md)
+- 2027-01-10 [K202, XG1: A delivered coflow ended unverified, and a new agent spoke for its predecessor](endings/a-delivered-coflow-ended-unverified.md)

@@ -34,14 +34,16 @@ const (
 // ends, or sooner. The token must have a quota here, since nothing else shows it to be good, or outlasts its expiry.
 //
 // The seal stays as the job gave it. With AcceptBroken added it would wait for no silent host, but overrule those that know of a break.
+// So the custodian's copy only says that this host was a witness, in case it never returns.
 func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealRequest) bool {
 	key := endingKey{trust.HashToken(token), coflow.ID(r.Id)}
 	if !r.Received || !r.Tunnels || !s.beginSecuring(token, key) {
 		return false
 	}
 	defer s.endSecuring(key)
+	hasSigned := s.hasSigned(token, key.Coflow)
 	s.agent.AwaitOutage(ctx)
-	for ctx.Err() == nil && !s.agent.MayBeDelivered(key.Coflow, r.AcceptBroken) {
+	for ctx.Err() == nil && !s.agent.MayBeDelivered(key.Coflow, r.AcceptBroken, hasSigned) {
 		clock.Pause(ctx, closingPause)
 	}
 	if ctx.Err() != nil || !s.PursueSeal(token, r) {
@@ -60,7 +62,16 @@ func (s *Service) SecureSeal(ctx context.Context, token string, r *apiv1.SealReq
 		request = &apiv1.HandOverRequest{Registration: c.owed.Registration, Seal: request.Seal}
 	}
 	s.mu.Unlock()
+	request.Witnessed = !r.AcceptBroken
 	return s.deposit(ctx, request) && await(ctx, synced)
+}
+
+// hasSigned reports whether a coflow's ticket is this very agent's, and has yet to be redeemed.
+func (s *Service) hasSigned(token string, id coflow.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.find(token, id)
+	return c != nil && c.core != nil
 }
 
 func (s *Service) beginSecuring(token string, key endingKey) bool {

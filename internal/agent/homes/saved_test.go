@@ -152,9 +152,8 @@ func TestAHostSaysNoDeliveredOfConnectionsThatItHasNotSeen(t *testing.T) {
 	}
 }
 
-// deliverInAnOutage returns a coflow whose job has given the word alone, for an upload that was read, and has been told delivered.
-func (b *testbed) deliverInAnOutage() (id client.ID, revive func() error) {
-	cf := b.post("/v1/register", nil)
+// uploadFromHome has an upload read to its end.
+func (b *testbed) uploadFromHome(cf answer) {
 	server := must(net.Listen("tcp", net.JoinHostPort(b.TunnelTarget(2), "9000")))
 	defer server.Close()
 	port := must(tunnel.Open(b.ctx, must(b.TunnelAPI(0)), tunnel.Request{Ticket: cf.Ticket, Host: "h2", Port: 9000}))
@@ -167,6 +166,24 @@ func (b *testbed) deliverInAnOutage() (id client.ID, revive func() error) {
 	must(io.ReadAll(near))
 	b.check(near.Close())
 	port.Close()
+}
+
+// XG1. The last agent may have seen a break.
+func TestAHostSaysNoDeliveredOfACoflowThatIsOlderThanItsAgent(t *testing.T) {
+	b := newTestbed(t)
+	cf := b.post("/v1/register", nil)
+	b.restartHome(fault.KillAgent)
+	b.uploadFromHome(cf)
+	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
+	if got := b.post("/v1/seal", wordAlone(cf.ID)); got.Error != "no_coordinator" {
+		t.Errorf("the seal gave %+v", got)
+	}
+}
+
+// deliverInAnOutage returns a coflow whose job has given the word alone, for an upload that was read, and has been told delivered.
+func (b *testbed) deliverInAnOutage() (id client.ID, revive func() error) {
+	cf := b.post("/v1/register", nil)
+	b.uploadFromHome(cf)
 	revive = must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	if got := b.post("/v1/seal", wordAlone(cf.ID)); !got.Provisional {
 		b.t.Fatalf("with no coordinator, the seal gave %+v", got)
@@ -205,10 +222,8 @@ func TestACustodianGetsTheJobsOwnSealAndNoToken(t *testing.T) {
 	b.expectEnd(id, client.Complete)
 }
 
+// K202
 func TestDeliveredByTheWordAloneOutlastsItsHost(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K202", Symptom: "want complete", Parallel: true}) {
-		return
-	}
 	b := newTestbed(t)
 	id, revive := b.deliverInAnOutage()
 	b.destroy(0)

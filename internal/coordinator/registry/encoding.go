@@ -216,7 +216,7 @@ func encodeSeal(s coflow.Seal) *storev1.Seal {
 	return &storev1.Seal{
 		Attempts: encodeAttempts(s.Attempts),
 		Flows:    encodeFlows(s.Flows), Tunnels: s.Tunnels, AcceptBroken: s.AcceptBroken,
-		Received: s.Received, Partial: s.Partial,
+		Received: s.Received, Partial: s.Partial, Witnessed: s.Witnessed,
 	}
 }
 
@@ -224,7 +224,7 @@ func (d *decoder) seal(s *storev1.Seal) coflow.Seal {
 	return coflow.Seal{
 		Attempts: d.attempts(s.GetAttempts()),
 		Flows:    d.flows(s.GetFlows()), Tunnels: s.GetTunnels(), AcceptBroken: s.GetAcceptBroken(),
-		Received: s.GetReceived(), Partial: s.GetPartial(),
+		Received: s.GetReceived(), Partial: s.GetPartial(), Witnessed: s.GetWitnessed(),
 	}
 }
 

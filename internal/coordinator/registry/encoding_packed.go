@@ -131,12 +131,13 @@ const (
 	sealedReceived
 	sealedSettled
 	sealedPartial
+	sealedWitnessed
 )
 
 func appendSeal(dst []byte, c Seal) []byte {
 	s := &c.Seal
-	dst = appendNumbers(dst, bitsOf(c.By.Admin, s.Tunnels, s.AcceptBroken, s.Received, c.Settled, s.Partial), uint64(c.By.Tenant), uint64(c.Coflow), c.Caller)
-	return appendNumbers(appendList(appendRanges(dst, s.Flows), c.hosts), 0, 0)
+	dst = appendNumbers(dst, bitsOf(c.By.Admin, s.Tunnels, s.AcceptBroken, s.Received, c.Settled, s.Partial, s.Witnessed), uint64(c.By.Tenant), uint64(c.Coflow), c.Caller)
+	return appendNumbers(appendList(appendList(appendRanges(dst, s.Flows), c.hosts), c.Witnesses), 0)
 }
 
 func (u *unpacker) seal() Seal {
@@ -146,11 +147,11 @@ func (u *unpacker) seal() Seal {
 		Seal: coflow.Seal{
 			Flows:   u.ranges(roomFor[coflow.FlowRange](u)),
 			Tunnels: flags&sealedTunnels != 0, AcceptBroken: flags&sealedAcceptBroken != 0, Received: flags&sealedReceived != 0,
-			Partial: flags&sealedPartial != 0,
+			Partial: flags&sealedPartial != 0, Witnessed: flags&sealedWitnessed != 0,
 		},
-		Settled: flags&sealedSettled != 0, hosts: unpackList[coflow.Host](u),
+		Settled: flags&sealedSettled != 0, hosts: unpackList[coflow.Host](u), Witnesses: unpackList[coflow.Host](u),
 	}
-	_, _ = unpackList[coflow.Host](u), unpackList[coflow.Host](u) // No leader has ever filled these two lists.
+	_ = unpackList[coflow.Host](u) // No leader has ever filled this list.
 	return s
 }
 

@@ -22,6 +22,8 @@ type Seal struct {
 	Caller uint64 // as in Register
 	// Settled says that the planner had nothing against the word, when the leader proposed the command.
 	Settled bool
+	// Witnesses are the hosts that have told the job delivered. They count only if they are all of the coflow's entrances.
+	Witnesses []coflow.Host
 
 	// Only older entries have these. See older_seals.go.
 	hosts      []coflow.Host
@@ -119,7 +121,11 @@ func (r *Registry) repeatsSeal(c *record, s Seal) bool {
 // AddsToSeal reports whether a seal that CheckSeal takes for a repeat says more than the coflow's callers have said so far.
 func (r *Registry) AddsToSeal(s Seal) bool {
 	c := r.live[s.Coflow]
-	return c != nil && !slices.Equal(c.live.callers, c.callersAfter(s))
+	return c != nil && (!slices.Equal(c.live.callers, c.callersAfter(s)) || c.isNewlyWitnessed(s))
+}
+
+func (c *record) isNewlyWitnessed(s Seal) bool {
+	return !c.live.seal.Witnessed && len(s.Witnesses) == 1 && slices.Equal(s.Witnesses, c.entrances) && len(c.live.callers) == 1
 }
 
 func (s Seal) apply(r *Registry, now coflow.Time) (Coflow, error) {
@@ -138,13 +144,15 @@ func (s Seal) apply(r *Registry, now coflow.Time) (Coflow, error) {
 	}
 	r.countLists(c, +1)
 	seal := &c.live.seal
+	isWitnessed := c.isNewlyWitnessed(s)
+	seal.Witnessed = seal.Witnessed || isWitnessed
 	awaitsFlows := len(seal.Flows) > 0 && (c.Tunnels || r.setup.Protocol() >= firstWithCheckedWord)
 	mayBeDisputed := seal.Tunnels && !seal.AcceptBroken && !s.Settled
 	switch {
 	case seal.HasWord() && !awaitsFlows && !mayBeDisputed && !r.hasOlderEndings():
 		r.end(now, c, plan.Ending{State: coflow.Complete})
 		r.admitQueued(now)
-	case c.State == coflow.Active && !slices.Equal(c.live.callers, before):
+	case c.State == coflow.Active && (isWitnessed || !slices.Equal(c.live.callers, before)):
 		r.observer.Seal(c.ID, *seal)
 	}
 	return c.Coflow, nil

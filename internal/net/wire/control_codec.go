@@ -304,6 +304,7 @@ func (s *Sealed) walk(f *fields) {
 	boolean(f, 7, &s.Seal.Received)
 	boolean(f, 8, &s.Seal.Partial)
 	list(f, 9, &s.Seal.Attempts, walkAttempt)
+	boolean(f, 10, &s.Seal.Witnessed)
 }
 
 func walkAttempt(a *coflow.Attempt, f *fields) {

@@ -62,9 +62,11 @@ func (a *Acks) hasReceived(c *hostCoflow, key coflow.FlowKey) bool {
 }
 
 // MayBeDelivered reports whether this host can pass a job's word for a coflow: it knows no other ending and, unless the job
-// accepts broken connections, has seen some, and each was read to its end. To have seen none proves nothing, since an earlier
-// agent or another entrance may have had them.
-func (cs *Coflows) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
+// accepts broken connections, has seen some, and each was read to its end. It must also have signed the coflow's ticket or run
+// since before it, or an earlier agent may have seen a break. To have seen none proves nothing, since another entrance may
+// have had them.
+func (k *Counts) MayBeDelivered(id coflow.ID, acceptBroken, hasSigned bool) bool {
+	cs := k.coflows
 	switch c := cs.byID[id]; {
 	case c == nil:
 		state := cs.closed.StateOf(id)
@@ -72,6 +74,6 @@ func (cs *Coflows) MayBeDelivered(id coflow.ID, acceptBroken bool) bool {
 	case c.state.Ended():
 		return c.state == coflow.Complete
 	default:
-		return acceptBroken || c.tally.IsUsed() && c.tally.Open() == 0 && c.tally.IsClean()
+		return acceptBroken || c.tally.IsUsed() && c.tally.Open() == 0 && c.tally.IsClean() && (hasSigned || k.keeper.HasSeenAll(&c.counts))
 	}
 }

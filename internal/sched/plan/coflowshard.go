@@ -82,7 +82,8 @@ type activeCoflow struct {
 	admittedAt  coflow.Time
 	shard       *coflowShard
 
-	pasts map[coflow.Host]hostsPast // nil until it loses sight of a host
+	firstEntrance coflow.Host
+	pasts         map[coflow.Host]hostsPast // nil until it loses sight of a host
 }
 
 func (s *coflowShard) rememberEnd(id coflow.ID, state coflow.State) {

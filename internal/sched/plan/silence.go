@@ -69,6 +69,9 @@ func (c *activeCoflow) addWitnesses(sorted []coflow.Host) {
 // addEntrances leaves out those that had long been silent when the coflow began, or a job whose list has a dead host could never
 // complete. If one does take part, the far end of its connection names it.
 func (c *activeCoflow) addEntrances(began coflow.Time, sorted []coflow.Host) {
+	if len(sorted) > 0 {
+		c.firstEntrance = sorted[0]
+	}
 	wasGone := func(id coflow.Host) bool {
 		h := c.shard.planner.hosts[id]
 		return h != nil && began-h.toldAt >= witnessPatience
@@ -113,11 +116,12 @@ func hostsIn(saved *Progress) (hosts []coflow.Host) {
 	return slices.Compact(hosts)
 }
 
-// silentWitnesses returns the silent hosts that may know of a break or of unread bytes. A removed host's records are gone.
+// silentWitnesses returns the silent hosts that may know of a break or of unread bytes. A removed host's records are gone, and
+// the entrance of a witnessed seal has had its say.
 func (c *activeCoflow) silentWitnesses(now coflow.Time) (silent []coflow.Host) {
 	p := c.shard.planner
 	hear := func(h *host) {
-		if h != nil && h.recorded.Number != 0 && p.isSilent(now, h) {
+		if h != nil && h.recorded.Number != 0 && p.isSilent(now, h) && !(c.seal != nil && c.seal.Witnessed && h.id == c.firstEntrance) {
 			silent = append(silent, h.id)
 		}
 	}

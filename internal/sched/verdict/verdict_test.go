@@ -50,15 +50,15 @@ func TestTheRule(t *testing.T) {
 }
 
 func TestEveryEndingIsAsPromised(t *testing.T) {
-	for bits := range 1 << 14 {
+	for bits := range 1 << 15 {
 		is := func(bit int) bool { return bits>>bit&1 == 1 }
-		s := &coflow.Seal{Tunnels: is(0), AcceptBroken: is(1), Received: is(2), Partial: is(3)}
+		s := &coflow.Seal{Tunnels: is(0), AcceptBroken: is(1), Received: is(2), Partial: is(3), Witnessed: is(14)}
 		if s.AcceptBroken && !s.Tunnels && is(5) { // A coflow of streams has no connection that could break.
 			continue
 		}
 		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Drained: is(8), TimedOut: is(9)}
 		c.AcksLost, c.Unheard, c.Overdue, c.Belied = is(10), is(11), is(12), is(13)
-		disputed := !s.AcceptBroken && (c.Unheard || c.Belied || c.Open && !c.Drained)
+		disputed := !s.AcceptBroken && (c.Unheard && !(s.Witnessed && (c.Overdue || c.TimedOut)) || c.Belied || c.Open && !c.Drained)
 		word, unaccepted := s.Received && !s.Partial, c.Broken && (!s.AcceptBroken || s.Partial)
 		got := Decide(c)
 		if kept := map[coflow.State]bool{

@@ -18,5 +18,5 @@ We weighed a third word in the seal, which would excuse only the silence of the 
 
 ## Still open
 
-- A coflow that was delivered on `received` alone ends unverified if its host then stays silent (K202). `TestDeliveredByTheWordAloneOutlastsItsHost` is marked as expected to fail.
-- By reading, an agent that has seen only sound connections still says delivered of a false word, if the break was before its restart or at another entrance. The leader then judges that seal like any other.
+An agent that has seen only sound connections still says delivered of a false word, if the break was at another entrance. A ticket opens connections on any host, so only asking all of them, or never saying delivered on the word alone, would close that. The leader then judges that seal like any other.
+The rest is [mended](a-delivered-coflow-ended-unverified.md).

@@ -583,7 +583,9 @@ type HandOverRequest struct {
 	// In place of all the above, another host's HandOverRequest, which the caller has kept as a custodian. It counts as that host's own.
 	Relayed []byte `protobuf:"bytes,8,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// That host's pass for those bytes.
-	HomesPass     string `protobuf:"bytes,9,opt,name=homes_pass,json=homesPass,proto3" json:"homes_pass,omitempty"`
+	HomesPass string `protobuf:"bytes,9,opt,name=homes_pass,json=homesPass,proto3" json:"homes_pass,omitempty"`
+	// The seal's job has been told delivered, since this host has seen each of its connections read to the end.
+	Witnessed     bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,13 @@ func (x *HandOverRequest) GetHomesPass() string {
 		return x.HomesPass
 	}
 	return ""
+}
+
+func (x *HandOverRequest) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
 }
 
 // SpentQuotas are some of the calling host's that admit no more, and whose tickets in use are all redeemed. They are released.
@@ -2336,7 +2345,7 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\tkey_proof\x18\r \x01(\fR\bkeyProof\x12\x10\n" +
 	"\x03job\x18\x14 \x01(\tR\x03job\x12\x18\n" +
 	"\aurgency\x18K \x01(\tR\aurgency\x12:\n" +
-	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xfa\x02\n" +
+	"\x17accept_doubtful_service\x18\x0e \x01(\bB\x02\x18\x01R\x15acceptDoubtfulServiceJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\x98\x03\n" +
 	"\x0fHandOverRequest\x12C\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1f.shufflefair.v1.RegisterRequestR\fregistration\x12/\n" +
 	"\x04seal\x18\x02 \x01(\v2\x1b.shufflefair.v1.SealRequestR\x04seal\x121\n" +
@@ -2347,7 +2356,8 @@ const file_shufflefair_v1_coflow_proto_rawDesc = "" +
 	"\x0fencrypted_token\x18\a \x03(\fR\x0eencryptedToken\x12\x18\n" +
 	"\arelayed\x18\b \x01(\fR\arelayed\x12\x1d\n" +
 	"\n" +
-	"homes_pass\x18\t \x01(\tR\thomesPassJ\x04\b\x03\x10\x04\"*\n" +
+	"homes_pass\x18\t \x01(\tR\thomesPass\x12\x1c\n" +
+	"\twitnessed\x18\x0f \x01(\bR\twitnessedJ\x04\b\x03\x10\x04\"*\n" +
 	"\vSpentQuotas\x12\x1b\n" +
 	"\tfirst_ids\x18\x01 \x03(\x04R\bfirstIds\"\x12\n" +
 	"\x10HandOverResponse\"'\n" +

@@ -97,7 +97,12 @@ func (k *Keeper) withholdMark(m *watermark) bool {
 
 // lacksSum reports whether a watermark belongs in a sum of this host's that outlives its agents, and may not be whole.
 func (k *Keeper) lacksSum(m *watermark) bool {
-	return (m.inbound || m.Sink.IsOfUploads()) && !m.Sink.IsOfTunnels() && (m.coflow.partial || k.start == 0 || m.coflow.ticket.Turnover < k.start)
+	return (m.inbound || m.Sink.IsOfUploads()) && !m.Sink.IsOfTunnels() && !k.HasSeenAll(m.coflow)
+}
+
+// HasSeenAll reports whether the log shows that no earlier agent of this host can have had a part of a coflow.
+func (k *Keeper) HasSeenAll(c *Coflow) bool {
+	return !c.partial && k.start != 0 && c.ticket.Turnover >= k.start
 }
 
 // enrolMark returns the subtotal that a crowded host's watermark joins as it is told, or 0.
