@@ -87,6 +87,8 @@ func ShowGaps(p history.Page) (shown []*apiv1.Gap, words string) {
 		why = "one answer takes in only the newest records, so ask about a shorter time"
 	case p.IsMixed:
 		why = "a tenant ended coflows of too many runs at once, and they share a sum"
+	case p.IsFull:
+		why = "the history is full, and has dropped the oldest records of the tenants that have most"
 	case p.Expired:
 		why = "the history does not keep records for so long"
 	}

@@ -15,6 +15,7 @@
 //	segment.go   one file, in SQLite: the stored format
 //	private.go   keeping the files from other users
 //	store.go     the queue, the files, and their limits
+//	shares.go    whose records a full store drops
 //	search.go    queries
 //	indexes.go   which of a file's indexes a query takes
 //	recovery.go  which records a new leader makes again

@@ -63,6 +63,7 @@ func (s *Store) Give(ctx context.Context, pull *Pull) (*Parcel, error) {
 		return true
 	}
 	v := s.view()
+	v.segments = slices.DeleteFunc(v.segments, viewed.isThinned)
 	var from *segment
 	for _, seg := range v.segments {
 		for _, sp := range seg.spans {

@@ -19,6 +19,8 @@ const (
 	searchFor = 500 * time.Millisecond
 	// GiveUpAfter is how long a search waits for the disk.
 	GiveUpAfter = 3 * time.Second
+	// A record that was made again is provisional for at most awaitedFor, since the member with a better one may never return.
+	awaitedFor = 20 * time.Second
 )
 
 // A Page is part of the answer to a query.
@@ -28,6 +30,7 @@ type Page struct {
 	Gaps    []Gap     // of the whole query, oldest first
 	Expired bool      // The first gap begins with records that are older than the store keeps.
 	IsCut   bool      // The first gap has records that did not fit.
+	IsFull  bool      // A gap has records that were dropped for want of room.
 	IsMixed bool      // A gap has sums of several runs or applications, which may have coflows of the query's.
 	Problem error     // why some of the store could not be read, or nil
 
@@ -98,11 +101,16 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 		if r = result.late.apply(r); r == nil || !q.Matches(r) {
 			continue
 		}
-		if r.Recovered && r.Stamp > int64(own.CopiedAt) && isInGap(page.Gaps, coflow.Time(r.EndedAt)) {
+		if r.Recovered && r.Stamp > int64(max(own.CopiedAt, now-awaitedFor)) && isInGap(page.Gaps, coflow.Time(r.EndedAt)) {
 			r = proto.CloneOf(r)
 			r.Stamp = 0
 		}
 		page.Records = append(page.Records, r)
+	}
+	for _, seg := range v.segments {
+		dropped := seg.lacks(&q)
+		page.addGaps(dropped...)
+		page.IsFull = page.IsFull || len(dropped) > 0
 	}
 	if page.Expired {
 		page.addGaps(Gap{asked, q.Since})

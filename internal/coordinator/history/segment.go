@@ -63,6 +63,7 @@ func isDamage(err error) bool {
 
 // contents is what memory keeps of a segment. Its spans are replaced, and never changed.
 type contents struct {
+	shares
 	spans                                     []span
 	firstBegan, lastBegan, lastEnded, longest coflow.Time
 	late                                      idRange // of the table late, or zero if there is none
@@ -198,9 +199,15 @@ func (f *file) contents() (c contents, err error) {
 		c.spans = append(c.spans, span{uint64(s.ColumnInt64(0)), at(s, 1), at(s, 2)})
 		return true
 	})
-	hasLate := false
-	err = errors.Join(err, f.each("SELECT 1 FROM sqlite_schema WHERE name = 'late'", func(*sqlite3.Stmt) bool { hasLate = true; return false }))
-	if err != nil || !hasLate {
+	var tables []string
+	err = errors.Join(err, f.each("SELECT name FROM sqlite_schema", func(s *sqlite3.Stmt) bool {
+		tables = append(tables, s.ColumnText(0))
+		return true
+	}))
+	if err == nil {
+		c.shares, err = f.shares(tables)
+	}
+	if err != nil || !slices.Contains(tables, "late") {
 		return c, err
 	}
 	err = f.each("SELECT (SELECT min(id) FROM late), (SELECT max(id) FROM late)", func(s *sqlite3.Stmt) bool {
@@ -299,5 +306,5 @@ func (f *file) addLookedUp(all idRange, records []*Record) (idRange, error) {
 
 // seal must be followed by close.
 func (f *file) seal() error {
-	return f.Exec("PRAGMA journal_mode = DELETE; BEGIN;" + sealing + "COMMIT")
+	return f.Exec("PRAGMA journal_mode = DELETE; BEGIN;" + sealing + sharesSchema + "COMMIT")
 }

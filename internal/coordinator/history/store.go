@@ -31,7 +31,7 @@ const (
 )
 
 const (
-	// Records are dropped a segment at a time, so a segment has only a part of the store's size, and of its time.
+	// Records are dropped from one segment at a time, so a segment has only a part of the store's size, and of its time.
 	sizeParts, timeParts         = 256, 32
 	leastSegment, largestSegment = 512 * coflow.KB, 32 * coflow.MB
 	// maxQueued bounds the queue, in records and parcels together. It takes some 20 MB.
@@ -452,22 +452,32 @@ func (s *Store) writable() (viewed, error) {
 			continue
 		}
 		// The indexes will add about a third.
-		if seg.size < int64(s.segmentSize())*3/4 && (s.Now()-seg.of.openedAt).Abs() < s.KeepFor/timeParts {
+		if seg.size < int64(s.segmentSize())*3/4 && (s.Now()-seg.of.openedAt).Abs() < s.KeepFor/timeParts && !seg.isThinned() {
 			return seg, nil
 		}
-		err := s.use(context.Background(), seg.of, func(f *file, _ bool) error {
-			err := f.seal()
-			if err == nil {
-				seg.of.closeFile()
-				seg.sealed, seg.size = true, f.size()
-				s.setContents(seg.of, seg.contents)
-			}
-			return err
-		})
-		if err != nil {
+		if err := s.seal(seg.of); err != nil {
 			return viewed{}, err
 		}
 	}
+	return s.addSegment()
+}
+
+func (s *Store) seal(seg *segment) error {
+	return s.use(context.Background(), seg, func(f *file, _ bool) error {
+		if err := f.seal(); err != nil {
+			return err
+		}
+		sealed, err := f.contents()
+		if err == nil {
+			seg.closeFile()
+			sealed.size = f.size()
+			s.setContents(seg, sealed)
+		}
+		return err
+	})
+}
+
+func (s *Store) addSegment() (viewed, error) {
 	s.lastNumber++
 	seg := s.newSegment(s.lastNumber)
 	f, err := openFile(seg.path, sqlite3.OPEN_READWRITE|sqlite3.OPEN_CREATE)
@@ -528,8 +538,7 @@ func (v view) size() (size coflow.Bytes) {
 // dropExcess keeps the store to its size and its time.
 func (s *Store) dropExcess(v view) {
 	for ; len(v.segments) > 1 && v.size() > s.MaxBytes; v = s.view() {
-		oldest, _ := v.oldest()
-		s.drop(oldest.of)
+		s.makeRoom(v)
 	}
 	now := s.Now()
 	if oldest, found := v.oldest(); found && oldest.lastStamp() < now-s.KeepFor && (now-s.tidiedAt).Abs() >= min(tidyPeriod, s.KeepFor/timeParts)/2 {

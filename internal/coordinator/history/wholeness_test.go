@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // ended returns the record of a coflow of the tenant etl that ends now.
@@ -25,7 +24,9 @@ func (w *world) ended(name string, bytes coflow.Bytes) *Record {
 // write lets a second pass, and stores records with no sum left open.
 func (w *world) write(s *Store, records ...*Record) {
 	w.now.Add(int64(time.Second))
-	s.Offer(w.scribe.Write(w.time(), records, true))
+	p := w.scribe.Write(w.time(), records, true)
+	w.all = append(w.all, p.Records...)
+	s.Offer(p)
 	w.awaitDrained(s)
 }
 
@@ -220,10 +221,8 @@ func (w *world) flood(s *Store, hundreds int) {
 	}
 }
 
+// ZG11
 func TestOneTenantsRecordsDoNotPushOutAnothers(t *testing.T) {
-	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZG11", Symptom: "the quiet tenant has 0 records"}) {
-		return
-	}
 	w := newWorld(t)
 	s := w.open(Config{MaxBytes: coflow.MB})
 	w.write(s, w.ended("nightly", coflow.GB))
@@ -232,6 +231,17 @@ func TestOneTenantsRecordsDoNotPushOutAnothers(t *testing.T) {
 	if got := w.found(s, Query{Tenant: "etl"}); len(got) != 1 {
 		t.Errorf("the quiet tenant has %d records", len(got))
 	}
+	s.Close()
+	<-s.done
+	s = w.open(s.Config)
+	w.expect(w.list(s, Query{Tenant: "etl"}, 100), Query{Tenant: "etl"})
+	got := w.list(s, Query{}, 1000)
+	if lacking := w.expectHonesty(got); lacking == 0 || !got.IsFull || len(s.view().segments) > 4 {
+		t.Errorf("it lacks %d records, says %+v, and has %d files", lacking, got.Gaps, len(s.view().segments))
+	}
+	other := w.open(Config{})
+	w.copyAll(other, s)
+	w.expectHonesty(w.list(other, Query{}, 1000))
 }
 
 // ZG6

@@ -8,8 +8,10 @@
 
 **Cause.** The new leader had made them again, and shown them as final. The old one's were better.
 
-**Fix.** Such a record is provisional while it lies in a gap, until the leader has twice copied all that each other member has. Letting the remade one win would have been less code. But it throws the true times away, and the old leader may have shown its own as final.
+**Fix.** Such a record is provisional while it lies in a gap, until the leader has twice copied all that each other member has, or for 20 s. Letting the remade one win would have been less code. But it throws the true times away, and the old leader may have shown its own as final.
 
 **Test.** `TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturns`.
 
-**Cost.** Those records stay provisional while a member is dead and has not been removed.
+**Cost.** Those records stay provisional for 20 s after a leader's death.
+
+**What is left.** We first waited for every member without a bound, and `TestASlowQueryIsExplainedAfterFailovers` rightly failed: a dead leader kept its last records provisional for ever. So a leader that returns after more than 20 s still replaces times that were shown as final. They had said that they were lower bounds.
