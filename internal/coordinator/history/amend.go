@@ -106,7 +106,7 @@ func holdingsOf(records []*Record) holdings {
 		for m := range coflowsOf(r) {
 			h.byID[m.id] = holding{r, m.bytes}
 		}
-		if isUnlisted(r) && (r.Crowded || r.BytesAreLowerBound) {
+		if isUnlisted(r) && (r.Crowded || r.BytesAreLowerBound || r.Application == "") { // The last may have adopted ones.
 			h.unlisted = append(h.unlisted, r)
 		}
 	}

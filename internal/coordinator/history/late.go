@@ -41,7 +41,7 @@ func join(a, b *Record) *Record {
 	timed := choose(cmp.Or(compareFlags(b.Recovered, a.Recovered), cmp.Compare(a.Waited, b.Waited), cmp.Compare(a.Alone, b.Alone), -newer))
 	counted := choose(cmp.Or(cmp.Compare(a.Bytes, b.Bytes), newer))
 	named := choose(cmp.Or(compareFlags(isAdopted(b), isAdopted(a)), newer))
-	if timed.Name == named.Name && timed.Bytes == counted.Bytes && timed.BytesAreLowerBound == counted.BytesAreLowerBound {
+	if timed == counted && timed == named && timed == choose(newer) {
 		return timed
 	}
 	r := proto.CloneOf(timed)
