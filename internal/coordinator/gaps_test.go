@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
@@ -82,4 +83,26 @@ func TestALeaderVouchesForNoTimeAfterItsLastMajority(t *testing.T) {
 	if upTo := vouchedUpTo(); upTo.After(cutAt.Add(time.Millisecond)) {
 		t.Errorf("it was cut off at %v, and vouches for the time up to %v", cutAt, upTo)
 	}
+}
+
+// XJ3
+func TestARecordGetsItsNameAfterItsCoflowIsForgotten(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	c := coordinatortest.New(t, 1)
+	startAgents(t, c)
+	orphan, job := unredeemed(t, c), connect(t, c, "ads")
+	must(0, newPath(t, c, job).carry(patient(t), orphan.Ticket, 0, []byte("early")))(t)
+	coordinatortest.Eventually(t, "an adoption", func() bool { _, err := job.Get(t.Context(), orphan.ID); return err == nil })
+	must(job.SealAndWait(patient(t), orphan.ID, client.FirstFlows(1)))(t)
+	must(connect(t, c, "admin").Admin().UpdateSettings(patient(t), &apiv1.UpdateSettingsRequest{Limits: &apiv1.Limits{Retained: new(uint32(1))}}))(t)
+	cancelled(t, job, "later")
+	coordinatortest.Eventually(t, "it to be forgotten", func() bool { _, err := job.Get(t.Context(), orphan.ID); return err != nil })
+	if _, err := redeem(t, job, &apiv1.RegisterRequest{Name: "etl/nightly/stage-1", ProvisionalTicket: orphan.Ticket}); err == nil {
+		t.Fatal("a forgotten coflow has been redeemed")
+	}
+	coordinatortest.Eventually(t, "its name", func() bool {
+		page, _ := job.Insight().ListRecords(t.Context(), &apiv1.ListRecordsRequest{Filter: &apiv1.RecordFilter{Application: "nightly"}})
+		return len(page.GetRecords()) == 1 && page.Records[0].Id == uint64(orphan.ID)
+	})
 }

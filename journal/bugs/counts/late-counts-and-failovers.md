@@ -18,4 +18,4 @@ XJ4 was the revisions' own doing.
 
 **Fix.** A leader no longer rewrites a sum. It writes what the log says of the coflow, and each search takes that coflow out of the sum that lists it. For XJ3, an adopted coflow always gets a record of its own, and a redemption that the log refuses for a forgotten coflow still brings that record its name.
 
-**Tests.** `TestEveryEndingIsInOneRecordOrSumWithItsFinalCountAndName`, which now has leaders that die before they follow a count and parcels that come at any time; `TestAForgottenCoflowStillGetsItsName`, `TestACoflowThatTurnsOutLargeLeavesAFullSum` (LG2) and `TestARenamedCoflowIsNotFoundByItsOldName` (LG3).
+**Tests.** `TestEveryEndingIsInOneRecordOrSumWithItsFinalCountAndName`, which now has leaders that die before they follow a count and parcels that come at any time; `TestARecordGetsItsNameAfterItsCoflowIsForgotten`, `TestACoflowThatTurnsOutLargeLeavesAFullSum` (LG2) and `TestARenamedCoflowIsNotFoundByItsOldName` (LG3).
