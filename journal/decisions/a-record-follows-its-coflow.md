@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: replaced by [a search that joins all of a coflow's records](late-records-are-joined-on-reading.md)
+Status: superseded by [a search that joins all of a coflow's records](late-records-are-joined-on-reading.md)
 
 ## The problem
 

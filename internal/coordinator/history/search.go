@@ -98,7 +98,8 @@ func (s *Store) Search(ctx context.Context, q Query, below Place, limit int, own
 	v.segments = result.whole
 	page.Gaps = gapsOf(v.spans(), own.last, max(q.Since, own.FormedAt), now)
 	for _, r := range result.records {
-		if r = result.late.apply(r); r == nil || !q.Matches(r) {
+		r = result.late.apply(r)
+		if r == nil || !q.Matches(r) {
 			continue
 		}
 		if r.Recovered && r.Stamp > int64(max(own.CopiedAt, now-awaitedFor)) && isInGap(page.Gaps, coflow.Time(r.EndedAt)) {

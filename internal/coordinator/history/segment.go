@@ -255,7 +255,8 @@ func (f *file) add(c contents, spans []span, records []*Record) (contents, error
 		c.firstBegan, c.lastBegan = min(c.firstBegan, began), max(c.lastBegan, began)
 		c.lastEnded, c.longest = max(c.lastEnded, ended), max(c.longest, ended-began)
 	}
-	if c.late, err = f.addLookedUp(c.late, records); err != nil {
+	c.late, err = f.addLookedUp(c.late, records)
+	if err != nil {
 		return c, err
 	}
 	was := c.spans
