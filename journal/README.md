@@ -146,7 +146,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [What a delivery waits for](decisions/what-a-delivery-waits-for.md)
 - 2027-01-09 [Six attempts at counts and numbers](decisions/six-attempts-at-counts-and-numbers.md)
 - 2027-01-10 [Hosts report rising totals](decisions/hosts-report-rising-totals.md)
-- 2027-01-10 [A record follows its coflow](decisions/a-record-follows-its-coflow.md)
+- 2027-01-10 [A record follows its coflow](decisions/a-record-follows-its-coflow.md): **superseded**
 - 2027-01-10 [Late records are joined on reading](decisions/late-records-are-joined-on-reading.md)
 - 2027-01-10 [A bill outlives its agent](decisions/a-bill-outlives-its-agent.md)
 - 2027-01-04 [Counting a coflow's last bytes through crashes](decisions/the-final-count.md): **superseded**
