@@ -63,7 +63,7 @@ const flowBackWaits = 20 * time.Millisecond
 func (cl *claim) putOffFlowBack(h header) {
 	c := cl.conn
 	isPaired := c.InBand() && c.Lane(coflow.Egress).TheirKey == h.Key
-	if st := c.State(); h.Brief && isPaired && !cl.isCrowded && cl.isJudged() && st.ReceivedTotal > st.AckedTotal {
+	if st := c.State(); h.Promised && h.Brief && isPaired && !cl.isCrowded && cl.isJudged() && st.ReceivedTotal > st.AckedTotal {
 		cl.sender.awaitsBytes, cl.sender.reopenAt = true, c.service.locked.Now()+flowBackWaits
 	}
 }

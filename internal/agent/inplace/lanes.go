@@ -30,7 +30,7 @@ type sighting struct {
 
 func (c *connection) sight(side coflow.Side, st clamp.State) sighting {
 	seq, _ := moved(side, st)
-	return sighting{c.Lane(side), seq, c.InBand(), st.Has(clamp.Gone)}
+	return sighting{c.Lane(side), seq, c.InBand() || c.isPairing(), st.Has(clamp.Gone)}
 }
 
 func (t *tenure) Number() uint32 { return t.claim.conn.Number }

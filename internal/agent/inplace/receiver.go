@@ -76,8 +76,8 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.welcomes.refusedAt[cl.Peer] = s.locked.Now()
 	}
 	if !cl.isOvertaken() && cl.conn.Pair(h.Key) {
-		cl.conn.takeLabel(h.Label)                        // The other host has a new slot, or this one has.
-		cl.conn.inject(advertiseReceiveWindow | pingPeer) // The kernel addresses its signals like the ACK that this causes.
+		cl.conn.takeLabel(h.Label) // The other host has a new slot, or this one has.
+		cl.conn.greetPeer(h)
 	}
 	mustSave := false
 	if !cl.Established && cl.refusal == nil {

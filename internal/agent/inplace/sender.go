@@ -177,7 +177,7 @@ func (s *sender) open(st clamp.State) {
 		Serial: cl.Serial, Ours: cl.Ours, Judge: cl.Judge, Awaits: s.awaits,
 		Closed: cl.closed && !cl.awaitsLateAnswer(), Established: cl.Established, Ruler: cl.Outbound,
 		Key: cl.conn.Key(), Gone: cl.awaitsLateAnswer(),
-		Promised: cl.Promised, Brief: cl.Promised && s.isNew, Label: cl.conn.Label(), Crowded: cl.isCrowded, Proposal: cl.Proposal, Upload: cl.describeUpload(),
+		Promised: cl.Promised, Brief: s.isNew, Label: cl.conn.Label(), Crowded: cl.isCrowded, Proposal: cl.Proposal, Upload: cl.describeUpload(),
 	}}
 	if cl.Ours {
 		h.Label = cl.Label
@@ -256,6 +256,8 @@ func (s *sender) failed(err error) {
 		s.reopenAt = min(s.reopenAt, now+handshakePause(now-cl.beganAt))
 	}
 	switch {
+	case errors.Is(err, host.ErrNewReceiver):
+		s.reopenAt = 0
 	case cl.isUnclaimed() && cl.Ours && !cl.closed && !errors.Is(refused, errSocketLost) && !errors.Is(refused, errSocketUnseen):
 		cl.failedUnclaimed(err)
 	case isEarly:

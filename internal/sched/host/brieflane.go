@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
@@ -9,11 +10,14 @@ import (
 // Most flows in place end within a few milliseconds, and each of their messages wakes an agent. So a brief lane leaves out the
 // two that such a flow does not need. It has no Resume, and no Fin once its sender has told where it will end.
 //
-// The Fin is only put off until the next review, for a slow reader. Without Resume the sender cannot tell whether its receiver
-// has restarted, so a brief lane fails once it has been opened again, and its shell opens another.
+// The Fin is only put off until the next review, for a slow reader. A Resume is still sent if the flow is opened again, or if its
+// receiver has missed a message while its shell was busy with the offer.
 
-// someReceiver stands for an agent that has had a brief lane, and has not named itself.
-const someReceiver = math.MaxUint64
+// firstReceiver stands in a Resume for the incarnation of the agent that has taken a brief lane without one.
+const firstReceiver = math.MaxUint64
+
+// ErrNewReceiver ends a lane that was opened again, and has found an agent that did not have it. Its shell should open another.
+var ErrNewReceiver = fmt.Errorf("%w: its receiver has restarted", ErrAborted)
 
 // BeBrief must follow SendOn, before the next step.
 func (out *Outbound) BeBrief() { out.lane.isBrief = true }
@@ -25,7 +29,7 @@ func (out *Outbound) HasToldEnd() bool {
 
 // ExpectBrief says that an offered flow's sender has called BeBrief. It must come before Attach.
 func (r *Receiver) ExpectBrief(key coflow.FlowKey) {
-	if in := r.flows.byKey[key]; in != nil && !in.reopened {
+	if in := r.flows.byKey[key]; in != nil && !in.reopened && !in.hasMissed {
 		in.isBrief = true
 	}
 }
@@ -42,7 +46,7 @@ func (out *Outbound) unlinkBrief() {
 		l.isBrief = false
 		out.hadReader = true // So its next Open gets a Resume.
 		if l.receiver == 0 {
-			l.receiver = someReceiver
+			l.receiver = firstReceiver
 		}
 	}
 }

@@ -12,16 +12,26 @@ import (
 
 // connectBriefly opens a brief lane from host 0 to host 1, whose shell takes it once it is offered.
 func (s *laneNet) connectBriefly(written coflow.Bytes) *testLane {
+	l := s.openBriefly(written)
+	s.acceptBriefly(l)
+	return l
+}
+
+func (s *laneNet) openBriefly(written coflow.Bytes) *testLane {
 	l := &testLane{State: lane.State{Written: written}}
 	key := coflow.FlowKey{Coflow: ticket.Coflow, Flow: coflow.FirstTunnelFlow}
 	l.out, _ = s.hosts[0].Sender.Open(s.now, ticket, key, 1, 0, "")
 	s.hosts[0].Sender.SendOn(l.out, testLaneEnd{l, coflow.Egress})
 	l.out.BeBrief()
 	s.run(ms)
+	return l
+}
+
+func (s *laneNet) acceptBriefly(l *testLane) {
+	key := l.out.Key
 	s.hosts[1].Receiver.ExpectBrief(key)
 	l.in, _ = s.hosts[1].Receiver.Attach(s.now, ticket, key, 0, lane.Unlimited)
 	s.hosts[1].Receiver.ReceiveOn(s.now, l.in, testLaneEnd{l, coflow.Ingress})
-	return l
 }
 
 func TestABriefLaneTakesThreeMessagesUnlessItsReaderIsSlow(t *testing.T) {
@@ -63,5 +73,28 @@ func TestABriefLaneDoesNotGoOnWithARestartedReceiver(t *testing.T) {
 	s.run(ms)
 	if err := s.hosts[0].ends[l.out.Key]; !errors.Is(err, ErrAborted) {
 		t.Errorf("its sender has %v", err)
+	}
+}
+
+func TestABriefLaneOutlivesItsLink(t *testing.T) {
+	s := newLaneNet(t, 2)
+	l := s.connectBriefly(100)
+	s.hosts[0].Sender.linkDown(s.now, 1)
+	s.hosts[1].Receiver.linkDown(s.now, 0)
+	s.run(time.Second)
+	if err, ended := s.hosts[0].ends[l.out.Key]; ended || !l.out.IsResumed() {
+		t.Errorf("it was not resumed, and has %v", err)
+	}
+}
+
+func TestABriefLaneRepeatsWhatItsReceiverHasMissed(t *testing.T) {
+	s := newLaneNet(t, 2)
+	l := s.openBriefly(100)
+	s.hosts[0].Sender.ReleaseLane(s.now, l.out)
+	s.run(ms)
+	s.acceptBriefly(l)
+	s.run(ms)
+	if !l.in.Released() || l.in.Foretold() != 100 {
+		t.Errorf("its receiver knows of a release: %v, and of %d bytes", l.in.Released(), l.in.Foretold())
 	}
 }
