@@ -129,6 +129,7 @@ func TestUsageHasNothingTwiceOfACancelledClaimThatARestartHasPartedFromTheNext(t
 			b.claim(p, first)
 			must(p.server.Write(make([]byte, size))) // The claim lasts while these are unread.
 			if between > 0 {
+				b.awaitAnswer(p)
 				b.check(b.caller(0).Release(b.ctx, p.claimFor(first)))
 				b.eventually("the server's host has heard of the release", func() bool { return b.metric(0, inboundFlows) == "2" })
 				must(p.server.Write(make([]byte, between)))

@@ -125,6 +125,7 @@ func TestACoflowWaitsForItsProgramsToRead(t *testing.T) {
 	cf = b.register()
 	p = b.claim(b.connect(0, 1), cf)
 	must(p.server.Write(make([]byte, size)))
+	b.awaitAnswer(p)
 	b.check(b.caller(0).Release(b.ctx, p.claimFor(cf)))
 	b.seal(cf)
 	b.expectActive(cf)
