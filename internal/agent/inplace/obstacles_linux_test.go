@@ -298,7 +298,9 @@ func TestTheMapsOfAnotherReleaseAreReplaced(t *testing.T) {
 		t.Errorf("%d escapes are counted, and the log is:\n%s", b.escapes(0), b.log(0))
 	}
 	b.await(coflow.MB, up, down)
-	b.eventually("the agent takes the connection up", func() bool { return b.metric(0, "in_place_connections") == "1" })
+	b.eventually("the agent takes the connection up", func() bool { // It may know the connection from its peer before it holds it.
+		return b.metric(0, "in_place_unclaimed_total") != "0" && b.metric(0, "in_place_connections") == "1"
+	})
 	b.await(coflow.MB, up, down)
 	b.expectLoadsUnder(promised)
 	b.finish(up, down)
