@@ -3,6 +3,9 @@ package packethook
 import (
 	"errors"
 	"math"
+	"runtime"
+	"sync"
+	"weak"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -54,11 +57,10 @@ func (tcx) attachFirst(h Hook) error {
 }
 
 func (tcx) inFront(h Hook) (others []ebpf.ProgramID, err error) {
-	info, err := h.Program.Info()
+	own, err := idOf(h.Program)
 	if err != nil {
 		return nil, err
 	}
-	own, _ := info.ID() // Every kernel with tcx tells it.
 	attached, err := link.QueryPrograms(link.QueryOptions{Target: h.Device.Index, Attach: h.attachType()})
 	if err != nil {
 		return nil, err
@@ -72,6 +74,24 @@ func (tcx) inFront(h Hook) (others []ebpf.ProgramID, err error) {
 		}
 	}
 	return nil, ErrDetached
+}
+
+// programIDs spares each look at a hook the copy of all its program's instructions, which Info makes.
+var programIDs sync.Map // from weak.Pointer[ebpf.Program] to ebpf.ProgramID
+
+func idOf(program *ebpf.Program) (ebpf.ProgramID, error) {
+	var key any = weak.Make(program)
+	if id, isKnown := programIDs.Load(key); isKnown {
+		return id.(ebpf.ProgramID), nil
+	}
+	info, err := program.Info()
+	if err != nil {
+		return 0, err
+	}
+	id, _ := info.ID() // Every kernel with tcx tells it.
+	programIDs.Store(key, id)
+	runtime.AddCleanup(program, programIDs.Delete, key)
+	return id, nil
 }
 
 // detachLink does at once what the kernel does some time after a link's last pin has gone. Until then its program would pass for
