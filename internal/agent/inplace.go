@@ -30,6 +30,10 @@ type InPlace interface {
 	// Offered tells of a flow in place that has no reader. It should be accepted or refused.
 	Offered(key coflow.FlowKey, from coflow.Host, header string)
 	Ended(id coflow.ID, state coflow.State)
+	// Sweep begins each step, and does whatever periodic work is due.
+	Sweep()
+	// NextStep returns when the next step is needed, if one is planned for some time already.
+	NextStep(planned coflow.Time) coflow.Time
 	// Collect tells the core what the kernel has done. It comes before each step, and before all else if HasSlept.
 	Collect()
 	HasSlept() bool

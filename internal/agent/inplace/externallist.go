@@ -68,7 +68,6 @@ func (s *Service) openExternal() (*externalFlows, error) {
 		x.settleBills()
 		s.renewHeartbeat()
 	})
-	clock.Wake(s.adopted)
 	takeNews := func() {
 		if s.external == x {
 			x.collect()

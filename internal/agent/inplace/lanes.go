@@ -182,7 +182,7 @@ func (s *Service) Collect() {
 		return
 	}
 	s.collectedAt = s.locked.Now()
-	if s.collectedAt-s.renewedAt > 2*sweepPeriod { // A busy agent's sweep can be late.
+	if s.collectedAt-s.renewedAt > 2*sweepPeriod { // No sweep has come yet, if the agent has slept or has had no connection.
 		s.renewHeartbeat()
 	}
 	s.changed = s.kernel.Changed(s.changed[:0])

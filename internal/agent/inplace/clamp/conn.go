@@ -60,15 +60,34 @@ func (k *Kernel) Find(number uint32) *Conn {
 	return c
 }
 
-// FindAll is Find for every slot.
+// FindAll is Find for every slot. Slots are taken in turn, so after the first call it looks only at those whose turn has come
+// lately. Each is looked at in two calls, since a turn is drawn before its slot is taken, and then until it is free or known.
 func (k *Kernel) FindAll() (conns []*Conn) {
-	for number := range k.slots {
-		if c := k.Find(uint32(number)); c != nil {
+	all, latest := uint32(len(k.slots)), atomic.LoadUint32(&k.agent.NextSlot)
+	turns := min(latest-k.search.from, all)
+	if !k.search.hasBegun {
+		turns, k.search.latest = all, latest-all
+	}
+	again := latest - k.search.latest // So many of the last turns need another look.
+	for age := turns; age > 0; age-- {
+		number := k.slotOfTurn(latest - age)
+		if c := k.Find(number); c != nil {
 			conns = append(conns, c)
+		} else if !k.known[number] && atomic.LoadUint32(&k.slots[number].Taken) != 0 {
+			again = max(again, age)
 		}
 	}
+	k.search = slotSearch{hasBegun: true, from: latest - again, latest: latest}
 	return conns
 }
+
+// A slotSearch is where FindAll goes on. It counts turns, as next_slot of state.h does.
+type slotSearch struct {
+	hasBegun     bool
+	from, latest uint32
+}
+
+func (k *Kernel) slotOfTurn(turn uint32) uint32 { return turn * stride % uint32(len(k.slots)) }
 
 // Adopt starts to watch a connected socket, unless the kernel holds it already. An earlier Conn with the same addresses
 // must be Gone. If the connection cannot be held, the error is or wraps an Obstacle, and nothing has touched it.
@@ -116,7 +135,7 @@ func (k *Kernel) findByTuple(t Tuple) *Conn {
 // takeSlot goes round the table, so that no packet still has the slot's last connection in hand.
 func (k *Kernel) takeSlot() (number uint32, err error) {
 	for range k.slots {
-		number = atomic.AddUint32(&k.agent.NextSlot, 1) * stride % uint32(len(k.slots))
+		number = k.slotOfTurn(atomic.AddUint32(&k.agent.NextSlot, 1))
 		s := &k.slots[number]
 		if atomic.CompareAndSwapUint32(&s.Taken, 0, 1) {
 			k.known[number] = true
