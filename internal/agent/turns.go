@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/agent/handshake"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sys/clock"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 // A link dials and shakes hands in one turn, since the peer's time-out runs from the dial on.
@@ -77,6 +78,7 @@ func (p *peerLinks) awaitTurn(ctx context.Context, l *link) (beginHandshake, don
 // That handshake costs more than a link's. Hundreds at once would share the processor, and all end as late as the last, while
 // their programs had long since written. See journal/decisions/overload.md.
 func (a *Agent) AwaitTunnelTurn(ctx context.Context, ticket coflow.Ticket) (done func()) {
+	priority.WantSpareThread()
 	t := a.tunnelTurns.NewTurn()
 	t.List(ticket.Tenant, ticket.Coflow)
 	return t.Await(ctx, handshakeTurn)

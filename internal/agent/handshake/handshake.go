@@ -19,6 +19,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/compat"
 	"github.com/shufflefair/shufflefair/internal/net/sock"
+	"github.com/shufflefair/shufflefair/internal/sys/priority"
 )
 
 const (
@@ -54,6 +55,7 @@ func (m *Conn) Close() error { return m.Socket.Close() }
 
 // Greet takes a new connection through TLS and the greetings, or closes it.
 func Greet(ctx context.Context, secure *tls.Conn, side coflow.Side, local Local) (_ *Conn, err error) {
+	priority.WantSpareThread()
 	plain := secure.NetConn()
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	defer func() {

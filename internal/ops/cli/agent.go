@@ -98,6 +98,7 @@ Without a coordinator it goes on at the floor.`,
 		} else {
 			defer profiles.Close()
 		}
+		go priority.SaveThreads(cmd.Context(), threadsFor(node.Self, true)) // Limits have been set by the full number.
 		options.Logger.Info("agent started", "host", a.Name(), "address", node.Self.Listen, "socket", node.Paths.Socket)
 		coordinators := func() []string { return node.Current().APIAddresses() }
 		node.Trust.KeepRenewed(cmd.Context(), renewer(coordinators, node.Trust)) // until interrupted

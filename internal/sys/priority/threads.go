@@ -15,6 +15,7 @@ var threadsWanted atomic.Bool
 
 // WantThreads says that the process has work that several threads do faster. It is cheap.
 func WantThreads() {
+	WantSpareThread()
 	if !threadsWanted.Load() {
 		threadsWanted.Store(true)
 	}
