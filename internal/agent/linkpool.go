@@ -26,6 +26,8 @@ const (
 	maxIdleLinks   = 4096
 	minIdleLife    = 5 * time.Second // applies while there are more than maxIdleLinks
 	maintainPeriod = 500 * time.Millisecond
+	// A review of 2,000 links holds the agent's lock for over a millisecond. So while none comes or goes, it is this rare.
+	quietReviewPeriod = 5 * time.Second
 
 	// warmTimeout is how long a host that does not answer may hold up the next, since links are warmed one at a time.
 	warmTimeout    = 20 * time.Millisecond
@@ -41,7 +43,7 @@ var errLinkIdle = errors.New("it was idle")
 
 // A warmBackoff says when a peer that has no link is dialled next, and how long the last wait was.
 type warmBackoff struct {
-	at   coflow.Time
+	at   coflow.Time // It is 0 until a lost link is noticed.
 	gap  time.Duration
 	lost bool // The link was up, and has not been dialled since.
 }
@@ -51,37 +53,50 @@ func (p *peerLinks) maintain() {
 	warm := map[coflow.Host]warmBackoff{}
 	for running := true; running; running = p.pause(maintainPeriod) {
 		p.lock()
-		var cold []coflow.Host
-		neighbours := p.directory.Neighbours(p.node.Self.Number, p.warmLinks)
-		owed := p.repeatHangups() // Those peers are dialled too.
-		neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
-		neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
-		rewarmed := 0
-		for _, peer := range neighbours {
-			w := warm[peer]
-			switch l := p.get(coflow.Egress, peer); {
-			case l.isUp():
-				l.usedAt = max(l.usedAt, p.now-minIdleLife) // A warm link never counts as idle.
-				w = warmBackoff{at: p.now + rand.N(time.Duration(len(neighbours))*rewarmGap), lost: true}
-			case w.lost && rewarmed >= maxRewarmed && !owed[peer]:
-			case l == nil && p.now >= w.at:
-				if w.lost {
-					rewarmed++
-				}
-				w.lost = false
-				w.gap = min(max(w.gap*3/2, maintainPeriod/2), maxWarmBackoff)
-				w.at = p.now + w.gap
-				cold = append(cold, peer)
-			}
-			warm[peer] = w
+		if p.now < p.reviewAt && len(p.hangups)+p.striped == 0 {
+			p.unlock()
+			continue
 		}
-		maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return p.directory.IsRevoked(peer) })
+		p.reviewAt = p.now + quietReviewPeriod
+		cold := p.findCold(warm)
 		p.closeIdle()
 		p.stepAndUnlock()
 		for _, peer := range cold {
 			p.warmUp(peer)
 		}
 	}
+}
+
+// findCold returns the peers that are to be dialled now, and brings the next review forward for those that must wait.
+func (p *peerLinks) findCold(warm map[coflow.Host]warmBackoff) (cold []coflow.Host) {
+	neighbours := p.directory.Neighbours(p.node.Self.Number, p.warmLinks)
+	owed := p.repeatHangups() // Those peers are dialled too.
+	neighbours = slices.DeleteFunc(neighbours, func(peer coflow.Host) bool { return owed[peer] })
+	neighbours = append(slices.Collect(maps.Keys(owed)), neighbours...)
+	rewarmed := 0
+	for _, peer := range neighbours {
+		l, w := p.get(coflow.Egress, peer), warm[peer]
+		if l.isUp() {
+			l.usedAt = max(l.usedAt, p.now-minIdleLife) // A warm link never counts as idle.
+			warm[peer] = warmBackoff{lost: true}
+			continue
+		}
+		if w.lost && w.at == 0 {
+			w.at = p.now - maintainPeriod + rand.N(time.Duration(len(neighbours))*rewarmGap)
+		}
+		if l == nil && p.now >= w.at && (!w.lost || rewarmed < maxRewarmed || owed[peer]) {
+			if w.lost {
+				rewarmed++
+			}
+			w.lost = false
+			w.gap = min(max(w.gap*3/2, maintainPeriod/2), maxWarmBackoff)
+			w.at = p.now + w.gap
+			cold = append(cold, peer)
+		}
+		warm[peer], p.reviewAt = w, min(p.reviewAt, w.at)
+	}
+	maps.DeleteFunc(warm, func(peer coflow.Host, _ warmBackoff) bool { return p.directory.IsRevoked(peer) })
+	return cold
 }
 
 // warmUp dials a peer that has no link, and waits briefly for the outcome.
@@ -107,7 +122,7 @@ func (p *peerLinks) closeIdle() {
 	excess := len(p.outbound()) - maxIdleLinks
 	life := idleLinkLife
 	if excess > 0 {
-		life = minIdleLife
+		life, p.reviewAt = minIdleLife, p.now
 	}
 	var idle []*link
 	for _, l := range p.outbound() {
@@ -130,23 +145,25 @@ func (p *peerLinks) closeIdle() {
 // flows wait for a message from the receiver. If that was lost in a partition, the receiver has given the link up and
 // cannot dial it again, so only the sender can notice.
 func (p *peerLinks) probeSilent() {
+	probed := map[*link]bool{}
 	for p.pause(maintainPeriod) {
 		changes := map[sock.Socket]time.Duration{}
 		p.lock()
-		for peer, l := range p.outbound() {
-			switch hasFlows := p.hasFlowsTo(peer); {
-			case l.conn == nil:
-			case hasFlows && !l.probing && p.now-l.usedAt >= maintainPeriod:
-				l.probing = true
-				changes[l.socket] = handshake.WaitingKeepAlive
-			case !hasFlows && l.probing:
-				l.probing = false
+		for l := range probed {
+			if l.ctx.Err() != nil || !p.hasFlowsTo(l.peer) {
+				delete(probed, l)
 				changes[l.socket] = handshake.IdleKeepAlive(coflow.Egress)
+			}
+		}
+		for peer := range p.flowsTo {
+			if l := p.get(coflow.Egress, peer); l.isUp() && !probed[l] && p.now-l.usedAt >= maintainPeriod {
+				probed[l] = true
+				changes[l.socket] = handshake.WaitingKeepAlive
 			}
 		}
 		p.unlock()
 		for socket, silence := range changes {
-			_ = handshake.SetKeepAlive(socket, silence) // It fails only if the link has just closed.
+			_ = handshake.SetKeepAlive(socket, silence) // It fails only if the link has closed.
 		}
 	}
 }

@@ -8,12 +8,13 @@ import (
 
 // A linkTable has the links that are up or being dialled, at most one for each peer and side.
 type linkTable struct {
-	bySide  [2]map[coflow.Host]*link
-	striped int                 // how many have dialled stripes
-	flowsTo map[coflow.Host]int // for each peer that has any, whether or not it has a link
-	hedges  hedgeBackoff
-	silent  map[coflow.Host]chan struct{} // See redials.go. A peer's is closed when it is silent no more.
-	redials chan struct{}                 // It holds one for each dial that has had to take a turn.
+	bySide   [2]map[coflow.Host]*link
+	striped  int                 // how many have dialled stripes
+	flowsTo  map[coflow.Host]int // for each peer that has any, whether or not it has a link
+	hedges   hedgeBackoff
+	reviewAt coflow.Time                   // when maintain must next look at all that this host has dialled
+	silent   map[coflow.Host]chan struct{} // See redials.go. A peer's is closed when it is silent no more.
+	redials  chan struct{}                 // It holds one for each dial that has had to take a turn.
 }
 
 func newLinkTable() linkTable {
@@ -46,8 +47,16 @@ func (t *linkTable) add(l *link) { t.bySide[l.side][l.peer] = l }
 
 func (t *linkTable) remove(l *link) {
 	delete(t.bySide[l.side], l.peer)
+	t.noteChange(l)
 	if l.striped {
 		t.striped--
+	}
+}
+
+// noteChange follows a link's coming up, and its end.
+func (t *linkTable) noteChange(l *link) {
+	if l.side == coflow.Egress {
+		t.reviewAt = 0
 	}
 }
 
