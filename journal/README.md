@@ -111,6 +111,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-05 [Keeping Spark's connections open from stage to stage](decisions/warm-connections.md)
 - 2027-01-08 [Reopening all links on crowded cores](decisions/reopening-all-links.md)
 - 2027-01-08 [Every agent has a second thread](decisions/a-second-thread.md)
+- 2027-01-10 [What a wake-up costs, and which ones an agent can do without](decisions/what-a-wake-up-costs.md)
 - 2027-01-08 [Connectors for Dask and Flink](decisions/connectors.md)
 - 2027-01-08 [Overload must end](decisions/overload.md)
 - 2027-01-08 [A core for the agent](decisions/a-core-for-the-agent.md)

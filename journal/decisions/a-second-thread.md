@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Status: current, except [for an agent in real time](what-a-claim-costs.md)
+Status: current, except [for an agent in real time](what-a-claim-costs.md), and [while an agent has neither payload nor handshakes](what-a-wake-up-costs.md)
 
 All figures are of real processes in network namespaces, on a busy virtual machine.
 
