@@ -169,6 +169,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 
 ## Connections in place
 
+- 2027-01-10 [A relayed ask was lost while its flow was on offer](in-place/a-relayed-ask-was-lost-during-an-offer.md)
 - 2027-01-10 [Short connections passed their cap while the agent was down (ZK15)](in-place/short-connections-passed-the-cap.md)
 - 2027-01-10 [New connections overran a server's port while either agent was down (ZR3, ZR5)](in-place/a-dead-agents-port-had-no-limit.md)
 - 2027-01-10 [Enforcing again stalled a sound host (ZK9)](in-place/unheld-grants-outlived-the-off-switch.md)
