@@ -42,13 +42,15 @@ A ratio below is the geometric mean of both runs. Odd hosts have 0.88 of the eve
 | their steps | 0.62 | 0.97 |
 | their context switches | 0.67 | 0.87 |
 
-**A sweep has no timer.** The first step in each period of 10 ms takes it, and the alarm is set for it only if no step is planned within 5 ms of that. While all connections doze, or only kept slots are left, a step every 40 ms renews the heartbeat.
+**A sweep has no timer.** The first step in each period of 10 ms takes it, and the alarm is set for it only if no step is planned within 5 ms of that. It does not wait while a connection is at the floor. While all connections doze, or only kept slots are left, a step every 40 ms renews the heartbeat.
 A timer of Go's also wakes the monitor thread, which the alarm does not. The price is that an idle agent passes for absent once it is 55 ms late, and not 90.
 
 **The spare thread** was [for bursts of handshakes, and for payload](a-second-thread.md). Those now ask for it, and it goes after a second or two without them. An agent that only schedules in place thus has one thread, as it had in real time.
 [A controller that goes by load](what-a-claim-costs.md) would add the cost just when there is none to spare, but this one goes by the kind of work.
 
 **The pool of links** is reviewed when a link or the directory has changed, and otherwise every 5 s. With 2,000 links a review holds the lock for 1.4 ms, and there were two a second. Such links cost an idle agent 2.8 ms a second, and now 0.8. No bed has so many.
+
+`TestTheMapsOfAnotherReleaseAreReplaced` failed once beside these changes, with ports at 130%. Its new agent had taken seconds to load, so the peer had let the connection go. With that forced, it failed 2 times in 8 without the changes, and once in 8 with them.
 
 ## What lost
 
@@ -57,13 +59,16 @@ A timer of Go's also wakes the monitor thread, which the alarm does not. The pri
 | [The thread sleeps until an alarm that is under 2.5 ms away](what-a-wake-up-costs-nap.patch), so that all events share that wake-up. | 0.98† | Events that come close together find warm caches, and were cheap already. It would delay first bytes. |
 | [Timer slack of 0.4 ms](what-a-wake-up-costs-slack.patch), so that the monitor polls less. | 0.94†, and 0.89 of the switches | With one thread, each sync of a disk would stop the agent for 0.8 ms and not 0.14. Half of the gain is from the audit's own writes. |
 | [Huge pages for the heap and the program](what-a-wake-up-costs-huge-pages.patch). | 0.97 | That is within the noise, and costs memory. |
+| [A link's ACK waits up to 20 ms for its answer](what-a-wake-up-costs-acks.patch), also after a silence. | 39,000 bare ACKs and not 48,000, for 55,000 writes | That is 1% of all packets. The last message of each exchange still needs its ACK, and every link's RTT, and so its time-out, would grow. |
 
 These were not built, since the profile bounds their gain:
 
 - **One goroutine with an epoll set of its own,** for links, bell and alarm. This was the plan. But with one thread Go's poller already runs all that is ready before the stepper, and a set inside it costs one more system call than it saves.
 - **No read that ends in `EAGAIN`.** All reads together are 2.4%, and an end of the stream that shares its edge with data would be missed.
 - **Messages that wait to share a write.** A link carries two messages a second, so a write has 1.1. Only fewer messages help.
-- **A cheaper commit of bills.** It has no sample in `flows`, `peak4`, or `crowded4` with `--fetch`. No bed has unclaimed traffic.
+- **A cheaper commit of bills.** It is under 1% of `flows`, `peak4`, and `crowded4` with `--fetch`, none of which has unclaimed traffic. With warm caches its JSON takes 2 µs for one application, and 12 for forty.
+- **Rarer keep-alives on idle links.** By arithmetic they are 1% of the packets of 160 hosts, and 230 a second each way for one of 1,000. But since [pings are rationed](parked-lanes.md), a keep-alive may be what shows a parked lane that its link is dead.
+- **No visits to lanes that wait.** All visits are 4%, and they also undo TCP's back-off and notice an absent peer.
 
 ## What stands in the way
 
