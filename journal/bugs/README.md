@@ -267,7 +267,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [The floor came on top of a cap, and a cap lowered all floors (OU5, OU7)](../decisions/caps-at-the-floor.md)
 - 2027-01-10 [Overload reset sound connections](in-place/overload-reset-sound-connections.md)
 - 2027-01-10 [The floor's credit was used all at once, and an old disk raised the floor (LT2)](in-place/the-floors-credit-came-all-at-once.md)
-- 2027-01-10 [A pool's first claim gets no floor if the other agent has just stopped (LB1, open)](../decisions/a-claim-is-a-label.md#the-design)
+- 2027-01-10 [A pool's first claim waited for two agents (LB1)](in-place/a-first-claim-waited-for-two-agents.md)
 - 2027-01-10 [External bills lacked their last bytes, a cap lowers their floor, and a FIN was taken off twice (XF1 to XF5)](../measurements/records-bills-and-external-servers-from-outside.md#breaches)
 - 2027-01-10 [A late refusal does not reach the server (LR1)](../measurements/a-second-reading-of-early-answers-and-the-floor.md#a-late-refusal-does-not-reach-the-server-lr1)
 - 2027-01-09 [Multipath clients run free, and hung when made to fall back (U25, RF4)](in-place/multipath-clients-ran-free.md)

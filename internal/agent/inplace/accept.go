@@ -146,6 +146,9 @@ func (c *connection) acceptClaim(h header, from coflow.Host, ticket coflow.Ticke
 	}
 	if isNew {
 		defer c.takeLabel(h.Label)
+		if h.Promised && c.serial == 0 {
+			c.ShareKey(h.Key)
+		}
 		t.Proposal = c.propose(h)
 		if h.FormerMark == 0 { // This host would repeat that watermark under another sink.
 			t.Upload = h.Upload

@@ -175,12 +175,19 @@ func TestAClaimIsHeldAndCountedBeforeTheServersAgentHearsOfIt(t *testing.T) {
 	}
 }
 
-// The server's kernel does not know a new connection, and so could not hold the answer.
-func TestANewConnectionsRequestWaitsForTheServersAgent(t *testing.T) {
+// twoWithoutSignals returns two new connections on a path that drops all signals, so that the kernels cannot pair by themselves.
+func (b *testbed) twoWithoutSignals() (first, second pair) {
+	first = b.middlebox(func(_ int, s []byte) bool { return !isSignal(s) })
+	return first, b.dial(0, 1, first.client.RemoteAddr().(*net.TCPAddr).AddrPort(), b.servers[1])
+}
+
+// The server's kernel does not know the connection, and so could not hold the answer.
+func TestWithoutSignalsANewConnectionsRequestWaitsForTheServersAgent(t *testing.T) {
 	testenv.Long(t)
 	const size = 100 * coflow.KB
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf, pool, first, p := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
+	first, p := b.twoWithoutSignals()
+	cf, pool := b.register(), b.openPool()
 	pool.order(tunnel.OpClaim, first, cf)
 	resume := b.inject(fault.PauseAgent, 1)
 	pool.order(tunnel.OpClaim, p, cf)
@@ -252,12 +259,13 @@ func TestAPromisedClaimsConnectionOutlivesItsCoflow(t *testing.T) {
 	b.fetch(p, size)
 }
 
-// It waits for a minute, and its coflow cannot then be vouched for.
+// Without signals it waits for a minute, and its coflow cannot then be vouched for.
 func TestAPoolsFirstClaimLapsesIfTheServersAgentStaysAway(t *testing.T) {
 	testenv.Long(t)
 	waitsAMinute(t)
 	b := newTestbed(t, cluster.Options{Hosts: 2})
-	cf, pool, first, p := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
+	first, p := b.twoWithoutSignals()
+	cf, pool := b.register(), b.openPool()
 	pool.order(tunnel.OpClaim, first, b.register())
 	b.inject(fault.PauseAgent, 1)
 	pool.order(tunnel.OpClaim, p, cf)
@@ -390,9 +398,10 @@ func (b *testbed) claimThroughFaults() {
 
 // promiseUploadAndEncrypt has a new connection's claim released while its bytes wait. The server's next agent has encrypt_payload.
 func (b *testbed) promiseUploadAndEncrypt(keepInPlace bool) pair {
-	cf, pool, p := b.register(), b.openPool(), b.connect(0, 1)
+	first, p := b.twoWithoutSignals()
+	cf, pool := b.register(), b.openPool()
 	b.check(p.server.SetKeepAlive(false))
-	pool.order(tunnel.OpClaim, b.connect(0, 1), cf)
+	pool.order(tunnel.OpClaim, first, cf)
 	resume := b.inject(fault.PauseAgent, 1)
 	pool.order(tunnel.OpClaim, p, cf)
 	must(p.client.Write([]byte("secret")))

@@ -6,7 +6,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 )
 
-// Two kernels hear each other once each has the other's key, which comes with a claim's first flow, and a ping has been answered.
+// Two kernels hear each other once each has the other's key, which comes with a claim's first flow or signal, and a ping has been answered.
 // The cores relay the signals of any other connection. On a new one that would be in vain: the other kernel ignores a signal that
 // lacks its key, and the ping carries the first ask sooner than two agents can. So a connection passes for one whose signals get
 // through until the answer is overdue, unless the last one with that host had none. The agent's lock guards all of this.
@@ -24,7 +24,9 @@ type pairing struct {
 // beginPairing leaves out a connection that the kernel has held by itself. The floor may have opened its window unasked.
 func (cl *claim) beginPairing() {
 	c := cl.conn
-	if l := c.Lane(coflow.Ingress); l.TheirKey == 0 && l.FloorUntil == 0 && !cl.isUnclaimed() && !cl.Reserved {
+	l := c.Lane(coflow.Ingress)
+	isNew := l.TheirKey == 0 || cl.Promised && !c.InBand() // The kernel may have had an introduction just now.
+	if isNew && l.FloorUntil == 0 && !cl.isUnclaimed() && !cl.Reserved {
 		c.pairing = pairing{cl.Peer, coflow.Never, !c.service.deafPeers[cl.Peer]}
 	}
 }
@@ -37,13 +39,14 @@ func (c *connection) greetPeer(h header) {
 	if c.pairing.overdueAt != coflow.Never || !h.Ours { // The judge of a new pair could not answer yet, and will ping by itself.
 		c.inject(pingPeer)
 	}
-	if c.pairing.overdueAt == coflow.Never {
-		c.pairing.overdueAt = c.service.locked.Now() + pairingPatience
-	}
 }
 
 func (c *connection) followPairing() {
-	switch p := &c.pairing; {
+	p := &c.pairing
+	if p.overdueAt == coflow.Never && c.Lane(coflow.Ingress).TheirKey != 0 {
+		p.overdueAt = c.service.locked.Now() + pairingPatience
+	}
+	switch {
 	case p.overdueAt == 0:
 	case c.InBand():
 		delete(c.service.deafPeers, p.peer)

@@ -57,7 +57,7 @@ SEC("tc") int inspect(struct __sk_buff *skb)
 			__sync_fetch_and_or(&slot->events, FIN_SENT);
 		if (!is_new || tag_socket(sk, slot, number))
 			describe(&info, tp);
-		else // A guard is taking the socket just now.
+		else // The kernel is taking the socket just now.
 			info.handshaking = true;
 	}
 	bpf_sk_release(sk);

@@ -81,8 +81,7 @@ static __always_inline bool is_call(struct __sk_buff *skb, struct segment *s, __
 	return option.kind == OPTION_EXPERIMENT && option.length == sizeof option && option.experiment == bpf_htons(EXPERIMENT);
 }
 
-// take_for_guard returns the number of the socket's new slot, or NO_LANE.
-static __always_inline __u32 take_for_guard(struct __sk_buff *skb, struct agent *agent, struct tcp_sock *tp, struct bpf_sock *sk)
+static __always_inline __u32 take_for_socket(struct __sk_buff *skb, struct agent *agent, struct tcp_sock *tp, struct bpf_sock *sk, __u32 event)
 {
 	__u32 number;
 	struct slot *slot = take_slot(agent, &number);
@@ -90,7 +89,7 @@ static __always_inline __u32 take_for_guard(struct __sk_buff *skb, struct agent 
 		return NO_LANE;
 	slot->taken = CHANGING_SLOT;
 	slot->mode = WATCHED;
-	slot->events = GUARDED;
+	slot->events = event;
 	slot->mss = slot->receive_window = slot->bypassed = 0;
 	slot->cgroup = slot->first[EGRESS] = slot->first[INGRESS] = 0;
 	__builtin_memset(slot->milestones, 0, sizeof slot->milestones);
@@ -106,31 +105,47 @@ static __always_inline __u32 take_for_guard(struct __sk_buff *skb, struct agent 
 	return NO_LANE;
 }
 
+// take_unasked returns the number of a new slot for the socket that a client's segment is for, or NO_LANE.
+__noinline __u32 take_unasked(struct __sk_buff *skb, struct segment *s, __u32 event)
+{
+	struct agent *agent = find_agent();
+	if (!agent || !s || agent->connections >= MOST_GUARDS)
+		return NO_LANE;
+	struct bpf_sock *sk = find_socket(skb, &s->tuple, false);
+	if (!sk)
+		return NO_LANE;
+	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
+	__u32 number = NO_LANE;
+	if (tp && ((struct sock *)tp)->sk_max_ack_backlog && is_plausible(s, tp->snd_nxt, tp)) // Only an accepted socket has a backlog.
+		number = take_for_socket(skb, agent, tp, sk, event);
+	bpf_sk_release(sk);
+	return number;
+}
+
+// publish_slot follows take_unasked.
+static __always_inline int publish_slot(struct agent *agent, struct slot *slot, __u32 number, struct tuple *tuple)
+{
+	slot->tuple = *tuple;
+	__sync_fetch_and_add(&agent->connections, 1);
+	bpf_map_update_elem(&slot_numbers, &slot->tuple, &number, BPF_ANY);
+	FRESH(slot->taken) = UNSEEN_SLOT;
+	return wake_agent(number, 0);
+}
+
 // begin_guard takes a call for a connection that has no slot.
 __noinline int begin_guard(struct __sk_buff *skb, struct segment *s, __u32 tenant)
 {
 	struct agent *agent = find_agent();
-	if (!agent || !s || agent->floor.unheld || agent->connections >= MOST_GUARDS || !has_port(agent->ports, s->tuple.local_port))
+	if (!agent || !s || agent->floor.unheld || !has_port(agent->ports, s->tuple.local_port))
 		return 0;
-	struct bpf_sock *sk = find_socket(skb, &s->tuple, false);
-	if (!sk)
-		return 0;
-	struct tcp_sock *tp = bpf_skc_to_tcp_sock(sk);
-	__u32 number = NO_LANE;
-	if (tp && ((struct sock *)tp)->sk_max_ack_backlog && is_plausible(s, tp->snd_nxt, tp)) // Only an accepted socket has a backlog.
-		number = take_for_guard(skb, agent, tp, sk);
-	bpf_sk_release(sk);
+	__u32 number = take_unasked(skb, s, GUARDED);
 	struct slot *slot = slot_at(number);
 	if (!slot)
 		return 0;
 	slot->lanes.tenant = tenant;
 	*called_at(slot) = bpf_ktime_get_ns();
 	slot->mode = BOTH_WAYS;
-	slot->tuple = s->tuple;
-	__sync_fetch_and_add(&agent->connections, 1);
-	bpf_map_update_elem(&slot_numbers, &slot->tuple, &number, BPF_ANY);
-	FRESH(slot->taken) = UNSEEN_SLOT;
-	return wake_agent(number, 0);
+	return publish_slot(agent, slot, number, &s->tuple);
 }
 
 // follow_guard takes a plausible segment of a guarded connection, before that is recorded. The client's kernel repeats ACKs with no

@@ -25,7 +25,7 @@ static __always_inline struct slot *take_slot(struct agent *agent, __u32 *number
 	return NULL;
 }
 
-// tag_socket decides between a guard and the agent, who may both be taking a slot for one socket. The first to come keeps it.
+// tag_socket decides between the kernel and the agent, who may both be taking a slot for one socket. The first to come keeps it.
 static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, __u32 number)
 {
 	__u64 *tag = bpf_sk_storage_get(&tags, sk, NULL, BPF_SK_STORAGE_GET_F_CREATE);
@@ -33,7 +33,7 @@ static __always_inline bool tag_socket(struct bpf_sock *sk, struct slot *slot, _
 		return false;
 	__u64 was = FRESH(*tag), generation = ++slot->generation;
 	struct slot *rival = slot_at(was);
-	if (rival && rival->generation == was >> 32 && (rival->events | slot->events) & GUARDED && !(rival->events & GONE) && was)
+	if (rival && rival->generation == was >> 32 && (rival->events | slot->events) & (GUARDED | INTRODUCED) && !(rival->events & GONE) && was)
 		return false;
 	return __sync_bool_compare_and_swap(tag, was, generation << 32 | number);
 }

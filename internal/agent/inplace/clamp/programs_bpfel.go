@@ -180,6 +180,7 @@ const (
 	bpfEventFIN_TAKEN    bpfEvent = 2048
 	bpfEventGUARDED      bpfEvent = 65536
 	bpfEventGUARD_LAPSED bpfEvent = 131072
+	bpfEventINTRODUCED   bpfEvent = 262144
 )
 
 type bpfHeld uint32
@@ -393,12 +394,14 @@ type bpfSignal struct {
 type bpfSignalFlag uint32
 
 const (
-	bpfSignalFlagPING    bpfSignalFlag = 1
-	bpfSignalFlagPONG    bpfSignalFlag = 2
-	bpfSignalFlagACK_NOW bpfSignalFlag = 4
-	bpfSignalFlagSTARVED bpfSignalFlag = 8
-	bpfSignalFlagHOLD    bpfSignalFlag = 64
-	bpfSignalFlagUNHOLD  bpfSignalFlag = 128
+	bpfSignalFlagPING       bpfSignalFlag = 1
+	bpfSignalFlagPONG       bpfSignalFlag = 2
+	bpfSignalFlagACK_NOW    bpfSignalFlag = 4
+	bpfSignalFlagSTARVED    bpfSignalFlag = 8
+	bpfSignalFlagINTRODUCES bpfSignalFlag = 16
+	bpfSignalFlagSHARES_KEY bpfSignalFlag = 32
+	bpfSignalFlagHOLD       bpfSignalFlag = 64
+	bpfSignalFlagUNHOLD     bpfSignalFlag = 128
 )
 
 type bpfSlot struct {
@@ -535,6 +538,7 @@ const (
 	bpfMapCapOwners    = "cap_owners"
 	bpfMapCapRules     = "cap_rules"
 	bpfMapCapTerms     = "cap_terms"
+	bpfMapClaimPorts   = "claim_ports"
 	bpfMapCluster      = "cluster"
 	bpfMapFloorTallies = "floor_tallies"
 	bpfMapInterfaces   = "interfaces"
@@ -635,6 +639,7 @@ type bpfMapSpecs struct {
 	CapOwners    *ebpf.MapSpec `ebpf:"cap_owners"`
 	CapRules     *ebpf.MapSpec `ebpf:"cap_rules"`
 	CapTerms     *ebpf.MapSpec `ebpf:"cap_terms"`
+	ClaimPorts   *ebpf.MapSpec `ebpf:"claim_ports"`
 	Cluster      *ebpf.MapSpec `ebpf:"cluster"`
 	FloorTallies *ebpf.MapSpec `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.MapSpec `ebpf:"interfaces"`
@@ -679,6 +684,7 @@ type bpfMaps struct {
 	CapOwners    *ebpf.Map `ebpf:"cap_owners"`
 	CapRules     *ebpf.Map `ebpf:"cap_rules"`
 	CapTerms     *ebpf.Map `ebpf:"cap_terms"`
+	ClaimPorts   *ebpf.Map `ebpf:"claim_ports"`
 	Cluster      *ebpf.Map `ebpf:"cluster"`
 	FloorTallies *ebpf.Map `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.Map `ebpf:"interfaces"`
@@ -699,6 +705,7 @@ func (m *bpfMaps) Close() error {
 		m.CapOwners,
 		m.CapRules,
 		m.CapTerms,
+		m.ClaimPorts,
 		m.Cluster,
 		m.FloorTallies,
 		m.Interfaces,

@@ -13,7 +13,18 @@
 #define LONGEST_LEAP (1 << 29) // No offset in a signal lies further ahead.
 #define LATE_EPOCHS 8          // A signal is never overtaken by more returns of credit.
 
-enum signal_flag { PING = 1, PONG = 2, ACK_NOW = 4, STARVED = 8, HOLD = 64, UNHOLD = 128 }; // The last two pass the off switch on.
+enum signal_flag {
+	PING = 1, PONG = 2, ACK_NOW = 4, STARVED = 8,
+	INTRODUCES = 16, SHARES_KEY = 32, // With either, the key is the author's own. See introduction.h.
+	HOLD = 64, UNHOLD = 128,          // These pass the off switch on.
+};
+
+// can_signal reports whether the peer's key is known, or else may be done without.
+static __always_inline bool can_signal(struct slot *slot)
+{
+	struct lanes *l = &slot->lanes;
+	return l->their_key || (l->label && after(l->ready, slot->sent) && slot->mode != WATCHED && !(slot->events & (INTERCEPTED | RESERVED)));
+}
 
 static __always_inline __u16 epoch_of(__u64 word) { return word >> 32; }
 
@@ -36,8 +47,10 @@ static __always_inline void compose(struct lanes *l, struct signal *s, __u32 fla
 	__u64 gossip = FRESH(l->gossip);
 	__u32 ready = __sync_fetch_and_add(&l->ready, 0);
 	flags |= FRESH(l->label) << 8; // A new label precedes its epoch and its bytes, so it is read after those.
+	__u32 their_key = FRESH(l->their_key);
+	flags |= !their_key ? INTRODUCES : their_key == l->key ? SHARES_KEY : 0;
 	*s = (struct signal){
-		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(l->their_key),
+		.kind = OPTION_EXPERIMENT, .length = sizeof *s, .experiment = bpf_htons(EXPERIMENT), .key = bpf_htonl(their_key ?: l->key),
 		.ready = bpf_htonl(ready), .want = bpf_htonl(FRESH(l->limit[ASK])), .credit = bpf_htonl(FRESH(l->limit[CREDIT])),
 		.want_epoch = bpf_htons(want_epoch), .credit_epoch = bpf_htons(credit_epoch),
 		.segment = bpf_htons((l->segment + SEGMENT_UNIT - 1) / SEGMENT_UNIT), .flags = bpf_htons(flags),
@@ -119,6 +132,8 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 	__u32 ready = bpf_ntohl(s.ready), want = bpf_ntohl(s.want), credit = bpf_ntohl(s.credit);
 	if (bpf_ntohl(s.key) != l->key || since(later(ready, want), slot->peer_seq) > LONGEST_LEAP || since(credit, slot->sent) > LONGEST_LEAP)
 		return FORGED;
+	if (bpf_ntohs(s.flags) & SHARES_KEY && can_signal(slot))
+		__sync_val_compare_and_swap(&l->their_key, 0, l->key);
 	hear_label(slot, bpf_ntohs(s.flags) >> 8);
 	struct agent *agent = bpf_ntohs(s.flags) & (HOLD | UNHOLD) ? find_agent() : NULL;
 	if (agent && bpf_ktime_get_ns() > agent->expires)
