@@ -33,6 +33,7 @@ The join ignores order and repeats. So asking the store before a late write only
 - A sum takes 2 to 6 bytes for each coflow, or about 1% of a record. A sum of 1,024 is closed, and another begins.
 - A file with late records has one more table. A search reads it only where the IDs overlap, so a history with no late record pays nothing but the sums' decoding.
 - A renamed tiny coflow has a record of its own.
+- On crowded cores, with 150,000 records, a sum of 20,000 took 198 and 307 ms where it had taken 118 and 243. The other searches differed by less than their noise. Ten million were not timed again.
 
 ## A wrong guess
 

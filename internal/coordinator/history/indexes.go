@@ -51,7 +51,9 @@ func (s *search) file(ctx context.Context, f *file, seg viewed, from, to coflow.
 		if !seg.sealed {
 			by.column = "began"
 		} else if s.Tenant != "" && s.ID == 0 && by != tenant { // A tenant must not have to pass over the others' records.
-			if by, err = f.shorter(by, tenant, from, to); err != nil {
+			var records int64
+			by, records, err = f.shorter(by, tenant, from, to)
+			if err != nil || records == 0 {
 				return err
 			}
 		}
@@ -86,18 +88,17 @@ func (s *search) file(ctx context.Context, f *file, seg viewed, from, to coflow.
 	return nil
 }
 
-// shorter returns the key that has fewer records between two times, or about as few. It reads only the indexes, and of each no
-// more than some times the shorter's length.
-func (f *file) shorter(a, b key, from, to coflow.Time) (key, error) {
+// shorter returns the key that has fewer records between two times, or about as few, and how many. It reads only the indexes, and
+// of each no more than some times the shorter's length.
+func (f *file) shorter(a, b key, from, to coflow.Time) (_ key, records int64, _ error) {
 	const firstLook, growth = 64, 4
 	for most := int64(firstLook); ; most *= growth {
 		for _, k := range []key{a, b} {
 			condition, values := k.condition()
-			hasMore := false
-			err := f.each("SELECT 1 FROM records INDEXED BY by_"+k.column+" WHERE began BETWEEN ? AND ?"+condition+" LIMIT 1 OFFSET ?",
-				func(*sqlite3.Stmt) bool { hasMore = true; return false }, slices.Concat([]int64{int64(from), int64(to)}, values, []int64{most})...)
-			if err != nil || !hasMore {
-				return k, err
+			err := f.each("SELECT count(*) FROM (SELECT 1 FROM records INDEXED BY by_"+k.column+" WHERE began BETWEEN ? AND ?"+condition+" LIMIT ?)",
+				func(s *sqlite3.Stmt) bool { records = s.ColumnInt64(0); return false }, slices.Concat([]int64{int64(from), int64(to)}, values, []int64{most})...)
+			if err != nil || records < most {
+				return k, records, err
 			}
 		}
 	}

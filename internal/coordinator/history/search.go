@@ -223,7 +223,7 @@ func (s *search) segments(ctx context.Context, store *Store, all []viewed) {
 		}
 		from := max(s.Since-seg.longest, coflow.Time(s.next.BeganAt), seg.firstBegan)
 		to := min(cmp.Or(s.Until, math.MaxInt64), coflow.Time(s.below.BeganAt), seg.lastBegan)
-		if from <= to && seg.lastEnded >= s.Since {
+		if from <= to && seg.lastEnded >= s.Since && seg.mayHave(s.Tenant) {
 			err := store.use(ctx, seg.of, func(f *file, sealed bool) error { seg.sealed = sealed; return s.file(ctx, f, seg, from, to) })
 			s.trim()
 			if err != nil {

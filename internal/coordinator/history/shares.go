@@ -34,6 +34,11 @@ type shares struct {
 
 func (s shares) isThinned() bool { return s.dropped != nil }
 
+// mayHave reports whether the file may have records of a tenant. The empty name stands for any.
+func (s shares) mayHave(tenant string) bool {
+	return tenant == "" || s.bytes == nil || s.bytes[keyOf(tenant)] > 0
+}
+
 // lacks returns the times of the dropped records that a query might have matched.
 func (s shares) lacks(q *Query) (gaps []Gap) {
 	for tenant, g := range s.dropped {

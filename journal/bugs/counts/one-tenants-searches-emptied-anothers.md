@@ -8,7 +8,7 @@
 
 **Cause.** The index of a name's part has no tenant. And a search's 3 s for the disk began before its turn.
 
-**Fix.** In each file a tenant's search takes the shorter of that index's stretch and its own, which it finds by counting both in steps. Indexes with the tenant would have added about a quarter to each file, and left old files slow. The 3 s begin with the turn.
+**Fix.** In each file a tenant's search takes the shorter of that index's stretch and its own, which it finds by counting both in steps. Indexes with the tenant would have added about a quarter to each file, and left old files slow. It skips a file that has none of its records. The 3 s begin with the turn.
 
 **Tests.** `TestASearchByApplicationDoesNotReadOtherTenantsRecords` and `TestASearchThatWaitsForOtherTenantsStillReadsTheDisk`.
 
