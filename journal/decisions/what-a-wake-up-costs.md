@@ -59,6 +59,7 @@ A timer of Go's also wakes the monitor thread, which the alarm does not. The pri
 | [The thread sleeps until an alarm that is under 2.5 ms away](what-a-wake-up-costs-nap.patch), so that all events share that wake-up. | 0.98† | Events that come close together find warm caches, and were cheap already. It would delay first bytes. |
 | [Timer slack of 0.4 ms](what-a-wake-up-costs-slack.patch), so that the monitor polls less. | 0.94†, and 0.89 of the switches | With one thread, each sync of a disk would stop the agent for 0.8 ms and not 0.14. Half of the gain is from the audit's own writes. |
 | [Huge pages for the heap and the program](what-a-wake-up-costs-huge-pages.patch). | 0.97 | That is within the noise, and costs memory. |
+| [No wake-up for a sweep in which no visit is due](what-a-wake-up-costs-empty-sweeps.patch), though connections are awake. | 0.99, and as many steps | A host with such connections steps that often anyway. |
 | [A link's ACK waits up to 20 ms for its answer](what-a-wake-up-costs-acks.patch), also after a silence. | 39,000 bare ACKs and not 48,000, for 55,000 writes | That is 1% of all packets. The last message of each exchange still needs its ACK, and every link's RTT, and so its time-out, would grow. |
 
 These were not built, since the profile bounds their gain:
