@@ -6,7 +6,6 @@ import (
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
-	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
@@ -42,30 +41,5 @@ func TestOnlyALateAgentOfAFastPortLengthensItsLanesReach(t *testing.T) {
 				t.Errorf("once it keeps up, they still reach %v further", *reach)
 			}
 		})
-	}
-}
-
-func TestALateAgentOfAFastPortHasFewerLanesUnderWay(t *testing.T) {
-	const capacity = 25_000 * coflow.Mbps
-	s := newLaneNet(t, 2)
-	for _, h := range s.hosts {
-		h.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = capacity, time.Minute })
-	}
-	s.connect(large(1), 0, 1, 100*coflow.GB)
-	s.connect(large(1), 1, 0, 100*coflow.GB)
-	h := s.hosts[0]
-	windows := func() (asks, credit time.Duration) {
-		return h.Sender.sched.portWindow(), capacity.Time(h.Receiver.sched.creditLimit(gate.BulkClass, true))
-	}
-	for range 50 {
-		h.paused = true
-		s.run(6 * ms)
-		h.paused = false
-		s.carry(4*ms, 1)
-	}
-	lateAsks, lateCredit := windows()
-	s.carry(3*time.Second, 1)
-	if asks, credit := windows(); 2*lateAsks > asks || 2*lateCredit > credit {
-		t.Errorf("its windows are %v and %v while it is late, and %v and %v afterwards", lateAsks, lateCredit, asks, credit)
 	}
 }

@@ -75,23 +75,27 @@ func forEachThread(change func(id int) error) error {
 	return nil
 }
 
-// idleTime returns for how long the cores that this thread may use have been idle, together, and how many they are.
-func idleTime() (idle time.Duration, cores int) {
+// ReadCoreTimes finds no cores if it cannot tell.
+func ReadCoreTimes() (t CoreTimes) {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed) // It is then empty.
 	file, err := os.Open("/proc/stat")
 	if err != nil {
-		return 0, 0
+		return t
 	}
 	defer file.Close()
 	for lines := bufio.NewScanner(file); lines.Scan() && strings.HasPrefix(lines.Text(), "cpu"); { // Longer lines follow.
-		const idleColumn, diskColumn, tick = 4, 5, 10 * time.Millisecond
+		const system, idle, disk, irq, softIRQ, tick = 3, 4, 5, 6, 7, 10 * time.Millisecond
 		fields := strings.Fields(lines.Text())
-		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(core) && len(fields) > diskColumn {
-			resting, _ := strconv.ParseInt(fields[idleColumn], 10, 64) // The kernel writes them.
-			waiting, _ := strconv.ParseInt(fields[diskColumn], 10, 64)
-			idle, cores = idle+time.Duration(resting+waiting)*tick, cores+1
+		column := func(i int) time.Duration {
+			ticks, _ := strconv.ParseInt(fields[i], 10, 64) // The kernel writes them.
+			return time.Duration(ticks) * tick
+		}
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(core) && len(fields) > softIRQ {
+			t.Idle += column(idle) + column(disk)
+			t.Kernel += column(system) + column(irq) + column(softIRQ)
+			t.Cores++
 		}
 	}
-	return idle, cores
+	return t
 }

@@ -70,8 +70,8 @@ func TestAProcessIsInRealTimeOnlyOnCrowdedCores(t *testing.T) {
 }
 
 func TestIdleTimeIsOfTheCoresThatTheProcessMayUse(t *testing.T) {
-	if idle, cores := idleTime(); idle <= 0 || cores != runtime.NumCPU() {
-		t.Errorf("%d of %d cores have been idle for %v", cores, runtime.NumCPU(), idle)
+	if times := ReadCoreTimes(); times.Idle <= 0 || times.Kernel <= 0 || times.Cores != runtime.NumCPU() {
+		t.Errorf("%d cores have had %+v", runtime.NumCPU(), times)
 	}
 }
 

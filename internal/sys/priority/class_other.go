@@ -9,7 +9,8 @@ import (
 
 func setClass(class) error { return errors.ErrUnsupported }
 
-func idleTime() (time.Duration, int) { return 0, 0 }
+// ReadCoreTimes finds no cores here.
+func ReadCoreTimes() CoreTimes { return CoreTimes{} }
 
 // IsUnchosen is false here, where nothing can be chosen.
 func IsUnchosen() bool { return false }

@@ -11,6 +11,12 @@ const (
 	restingUse, restingPeriod = period / 50, time.Second
 )
 
+// CoreTimes are the totals of the cores that this process may use.
+type CoreTimes struct {
+	Idle, Kernel time.Duration
+	Cores        int
+}
+
 // A gauge follows how many of the cores are idle. Until it knows, it takes them for crowded.
 type gauge struct {
 	at    time.Time
@@ -21,8 +27,8 @@ type gauge struct {
 
 func (g *gauge) isCrowded(now time.Time, used time.Duration) bool {
 	if used >= restingUse || now.Sub(g.at) >= restingPeriod {
-		idle, cores := idleTime()
-		g.note(now, idle, cores)
+		times := ReadCoreTimes()
+		g.note(now, times.Idle, times.Cores)
 	}
 	return !g.hasRoom()
 }
