@@ -222,6 +222,12 @@ func (p *hostPort) needsPing(now coflow.Time, f *flow) bool {
 	return f.backlogged() && f.readerState == reading && p.terms.Rules().Promises() && f.peer.NeedsPing(now)
 }
 
+// awaitsMatch reports whether a flow's peer is to owe an answer to its reservation. No credit or payload answers for a lane, so that
+// takes a ping, of which a peer needs no more for many lanes than for one.
+func (f *flow) awaitsMatch(now coflow.Time) bool {
+	return f.gated.Unmatched() && (f.lane == nil || f.peer.NeedsPing(now))
+}
+
 // watchPath follows any change to a flow that is at the gate.
 func (p *hostPort) watchPath(now coflow.Time, f *flow) {
 	if f.peer != nil && f.gated.Joined() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/gate"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
@@ -44,6 +45,30 @@ func TestTenTimesTheWaitingLanesAddNoMessage(t *testing.T) {
 				t.Errorf("20 lanes cost %d messages in a second, and 200 cost %d", sent[0], sent[1])
 			}
 		})
+	}
+}
+
+func TestReservationsForManyLanesPingTheirPeerAsSeldomAsOne(t *testing.T) {
+	s := newLaneNet(t, 3)
+	s.connect(large(1), 0, 2, coflow.GB)
+	for range 100 {
+		s.connect(large(2), 1, 2, coflow.GB)
+	}
+	s.carry(time.Second, 2)
+	reservations, pings := 0, 0
+	for range 10_000 {
+		s.carry(100*time.Microsecond, 2)
+		for _, p := range s.inFlight {
+			if p.from == 1 && p.message.Reserved > 0 {
+				reservations++
+			}
+			if p.from == 1 && p.message.Flags&wire.Ping != 0 {
+				pings++
+			}
+		}
+	}
+	if reservations < 20 || pings > 4 {
+		t.Errorf("%d messages have told of reservations in a second, and %d were pings", reservations, pings)
 	}
 }
 
