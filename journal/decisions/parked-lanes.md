@@ -73,9 +73,10 @@ In single runs on another machine, one fixed place had 149 and 1,098 ms, and a l
 - **Credit that expires 5 ms later.** That slowdown rose from 1.41 to 1.53.
 - **[Time-outs that follow the agent's own lag](parked-lanes-lag.patch).** On 56 hosts that overload six cores, returns of credit fell from 27,000 to 9,000, and signals by a tenth. But more credit expired and more probes followed, so all packets stayed at 1.6 million, and the mean was 3,330 ms against 3,110. Returns are a symptom, and not a cause.
 - **Places for large coflows on slow ports,** whose asks then wait 20 ms. In two pairs the small p99 was 226 and 185 against 286 and 239, and the mean 1,352 and 1,175 ms against 1,213 and 1,149. That is within the noise. In the simulator, one place nearly doubles the mean.
+- **[Repeating a waiting probe every 300 ms](parked-lanes-probes.patch),** and not in every review. On the 56 hosts, repeats stayed at 7,600 against 7,300.
 - **Taking any relayed news for a loss.** A probe's message leaves before its signal, so it lifted the ration on sound paths. Only a repeat counts now.
 
 ## What stands in the way
 
-On those 56 hosts, 145,000 messages were left before the slice's pings were cut. Opening and ending flows took 51,000, the slice 30,000, probes and their repeats 25,000, and readers 12,000. Rations took 16,000, and relays of asks most of the rest.
+On those 56 hosts, 145,000 messages were left before the slice's pings were cut. Opening and ending flows took 51,000, the slice 30,000, probes and their repeats 25,000, and readers 12,000. Rations took 16,000, and relays of asks most of the rest. With one ping for each peer, answers fell from 23,000 to 16,000 in one run, but reservations rose from 18,000 to 24,000, so that gain is not shown in the total.
 Two thirds of all steps have an event for their cause, and most others pace a port frame by frame. Neither depends on the lanes that wait.
