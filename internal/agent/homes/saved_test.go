@@ -174,6 +174,7 @@ func TestAHostSaysNoDeliveredOfACoflowThatIsOlderThanItsAgent(t *testing.T) {
 	cf := b.post("/v1/register", nil)
 	b.restartHome(fault.KillAgent)
 	b.uploadFromHome(cf)
+	b.awaitFreeQuota() // So nothing but the coflow's age stands in the way.
 	must(b.Inject(b.ctx, fault.KillCoordinators, 0))
 	if got := b.post("/v1/seal", wordAlone(cf.ID)); got.Error != "no_coordinator" {
 		t.Errorf("the seal gave %+v", got)
