@@ -81,6 +81,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-09 [The kernel pays a minimum](decisions/the-kernel-pays-a-minimum.md)
 - 2027-01-10 [A claim is a label, and its own host answers it](decisions/a-claim-is-a-label.md)
 - 2027-01-10 [The first claim between two hosts](decisions/the-first-claim-between-two-hosts.md)
+- 2027-01-10 [How few messages end a claim](decisions/how-few-messages-end-a-claim.md)
 - 2027-01-10 [One cursor gives each byte one owner](decisions/one-cursor.md)
 - 2027-01-10 [Attaching on Linux 6.1](decisions/linux-6.1.md)
 - 2027-01-10 [A dead agent is no worse than an expired lease](decisions/a-dead-agent-is-an-expired-lease.md)

@@ -1,8 +1,10 @@
 package inplace_test
 
 import (
+	"io"
 	"testing"
 
+	"github.com/shufflefair/shufflefair/internal/agent/tunnel"
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 )
@@ -31,5 +33,25 @@ func TestANewConnectionsClaimTakesSixMessages(t *testing.T) {
 	})
 	if sent > 6 {
 		t.Errorf("the best of its claims took %d messages", sent)
+	}
+}
+
+func TestAPromisedClaimsDirectionsEndInOneMessage(t *testing.T) {
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	cf, pool, fetches, uploads := b.register(), b.openPool(), b.connect(0, 1), b.connect(0, 1)
+	if sent := b.messagesFor(5, func() {
+		pool.order(tunnel.OpClaim, fetches, cf)
+		b.fetch(fetches, coflow.KB)
+		pool.order(tunnel.OpRelease, fetches, cf)
+	}); sent > 5 {
+		t.Errorf("the best of the fetches took %d messages", sent)
+	}
+	if sent := b.messagesFor(4, func() {
+		pool.order(tunnel.OpClaim, uploads, cf)
+		must(uploads.client.Write(make([]byte, coflow.KB)))
+		pool.order(tunnel.OpRelease, uploads, cf)
+		must(io.CopyN(io.Discard, uploads.server, int64(coflow.KB)))
+	}); sent > 4 {
+		t.Errorf("the best of the uploads took %d messages", sent)
 	}
 }

@@ -71,6 +71,9 @@ func (cl *claim) receive(key coflow.FlowKey, h header) (err error) {
 		s.locked.Core().Receiver.Abort(s.locked.Now(), old.in, "a newer flow has replaced it")
 	}
 	cl.receiver = r
+	if back := cl.sender; back != nil && back.isNew && r.in.IsBrief() {
+		back.twinKey = host.TwinOf(key)
+	}
 	r.Announced()
 	if h.Crowded {
 		s.welcomes.refusedAt[cl.Peer] = s.locked.Now()
@@ -190,7 +193,10 @@ func (r *receiver) confirm(st clamp.State) {
 		if cl.isJudged() && cl.Ours { // The other host may forget the claim now, so no later agent must ask about it.
 			cl.unsave()
 		}
-		locked.Core().Receiver.Confirm(locked.Now(), r.in)
+		if cl.sender != nil && cl.sender.awaitsBytes {
+			cl.sender.follow(st)
+		}
+		locked.Core().ConfirmLane(locked.Now(), r.in)
 	}
 }
 

@@ -1,6 +1,7 @@
 package inplace
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -39,7 +40,8 @@ type sender struct {
 	finDue      bool // See ending.
 	isNew       bool // The claim has had no flow yet, under any agent.
 
-	flow     *outflow // The flow is nil after a failure, until reopenAt.
+	twinKey  coflow.FlowKey // This is for its first flow, unless it is zero.
+	flow     *outflow       // The flow is nil after a failure, until reopenAt.
 	reopenAt coflow.Time
 
 	earlyRefusals int // The server's host has lacked the socket so often, and has been sent another ACK each time.
@@ -91,7 +93,7 @@ func (s *sender) follow(st clamp.State) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
 	}
-	if s.awaitsBytes && (s.stage != open || st.Written != st.Sent) {
+	if s.awaitsBytes && s.hasNews(st) {
 		s.awaitsBytes, s.reopenAt = false, 0
 	}
 	if s.flow == nil {
@@ -100,10 +102,21 @@ func (s *sender) follow(st clamp.State) {
 	switch f, locked := s.flow, cl.conn.service.locked; {
 	case f == nil:
 	case s.stage == finished:
+		if cl.awaitsLastRead() && f.out.Key == s.twinKey {
+			f.out.AwaitTwin()
+		}
 		locked.Core().Sender.FinishLane(locked.Now(), f.out, cl.Size-f.from)
 	case cl.closed && cl.Ours && cl.isJudged() && !st.Has(clamp.FinSent) && cl.conn.InBand(): // Without signals, the floor needs both ends held.
 		locked.Core().Sender.ReleaseLane(locked.Now(), f.out)
 	}
+}
+
+// hasNews reports whether a sender with no flow needs one now. One that has ended with no bytes waits for the other direction's end.
+func (s *sender) hasNews(st clamp.State) bool {
+	if s.stage == open {
+		return st.Written != st.Sent
+	}
+	return s.claim.Size > 0 || !s.claim.awaitsLastRead()
 }
 
 // awaitsOnlyDone reports whether nothing here needs to know when the last byte is sent or acknowledged.
@@ -195,7 +208,11 @@ func (s *sender) open(st clamp.State) {
 	if cl.asksJudge() {
 		ticket, h.Asks, h.Brief = questionTicket, true, false
 	}
-	out, err := locked.Core().Sender.Open(locked.Now(), ticket, newKey(ticket), cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
+	key := newKey(ticket)
+	if h.Brief {
+		key = cmp.Or(s.twinKey, key)
+	}
+	out, err := locked.Core().Sender.Open(locked.Now(), ticket, key, cl.Peer, 0, agent.InPlaceHeader+string(h.encode()))
 	if err != nil {
 		s.failed(err)
 		return

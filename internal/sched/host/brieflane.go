@@ -34,10 +34,10 @@ func (r *Receiver) ExpectBrief(key coflow.FlowKey) {
 	}
 }
 
-// mayPutOffFin reports whether the receiver has been told that the flow has this size.
+// mayPutOffFin reports whether the receiver has been told that the flow has this size, or will be by the twin's Done.
 func (out *Outbound) mayPutOffFin(size coflow.Bytes) bool {
 	l := out.lane
-	return l != nil && l.isBrief && l.hasToldSize && l.foretold == size && out.phase == resumed
+	return l != nil && l.isBrief && (l.hasToldSize && l.foretold == size || l.awaitsTwin) && out.phase == resumed
 }
 
 // unlinkBrief keeps another agent from counting the flow's bytes again; see resumeLane.

@@ -45,7 +45,7 @@
 //	Sender           outbound flows and their phases (send.go), and their small messages (notice.go)
 //	aborts           telling receivers of flows that were given up (abort.go)
 //	doubter          holding back the flows of a coflow that may have ended (doubt.go)
-//	sendScheduler    asks and frames (ask.go; lanesend.go and brieflane.go for flows in place)
+//	sendScheduler    asks and frames (ask.go; lanesend.go, brieflane.go and twins.go for flows in place)
 //
 //	Receiver         inbound flows and their phases (receive.go), bad checksums (damage.go), slow paths for people to see (delays.go)
 //	prober           whether readers read, and probes (progress.go, naps.go, probepace.go)

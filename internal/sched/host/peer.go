@@ -19,7 +19,9 @@ func (h *Host) Receive(now coflow.Time, peer coflow.Host, m *wire.Message) *Inbo
 		h.Receiver.hearPeer(now, peer, m)
 		h.Sender.hearInquiry(now, peer, m.Key)
 	default:
-		return h.Receiver.hear(now, peer, m)
+		in := h.Receiver.hear(now, peer, m)
+		h.Sender.hearTwin(now, peer, m)
+		return in
 	}
 	return nil
 }
