@@ -79,6 +79,7 @@ func (a *Agent) hearHangup(peer coflow.Host, key coflow.FlowKey) {
 }
 
 func (a *Agent) tellLinked(l *link) {
+	a.invite(l)
 	if a.observer != nil && l.conn != nil {
 		a.observer.Linked(a.directory.Host(l.peer).Name, l.incarnation)
 	}

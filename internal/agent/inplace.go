@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -34,6 +36,9 @@ type InPlace interface {
 	Sweep()
 	// NextStep returns when the next step is needed, if one is planned for some time already.
 	NextStep(planned coflow.Time) coflow.Time
+	// Invitation returns what to tell a host whose link has these addresses, or nothing. Invited takes what a host has told.
+	Invitation(local, remote netip.Addr) string
+	Invited(by coflow.Host, dialled netip.Addr, invitation string)
 	// Collect tells the core what the kernel has done. It comes before each step, and before all else if HasSlept.
 	Collect()
 	HasSlept() bool
@@ -93,6 +98,27 @@ func (l *Locked) LinkedAt(peer coflow.Host) (coflow.Time, bool) {
 // Linked reports whether a link to or from a peer is up.
 func (l *Locked) Linked(peer coflow.Host) bool {
 	return l.links.get(coflow.Egress, peer).isUp() || l.links.get(coflow.Ingress, peer).isUp()
+}
+
+// InviteAll must follow a change of the Invitation. Each new link gets that unasked.
+func (l *Locked) InviteAll() {
+	for link := range l.links.all() {
+		(*Agent)(l).invite(link)
+	}
+}
+
+func (a *Agent) invite(l *link) {
+	if a.inPlace == nil || l.side != coflow.Ingress || !l.isUp() {
+		return
+	}
+	if text := a.inPlace.Invitation(ipOf(l.socket.LocalAddr()), ipOf(l.socket.RemoteAddr())); text != "" {
+		a.links.send(l.peer, &wire.Message{Kind: wire.Invite, Text: text})
+	}
+}
+
+func ipOf(address net.Addr) netip.Addr {
+	tcp, _ := address.(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap().WithZone("")
 }
 
 // HasSavedCounts reports whether the next agent would have the watermarks that have risen up to some time.
@@ -243,6 +269,12 @@ func (s inPlaceShell) Ended(id coflow.ID, state coflow.State) {
 
 // receive gives the core a peer's message, and the flow's reader what comes of it.
 func (a *Agent) receive(peer coflow.Host, f *peerFrame) error {
+	if f.Kind == wire.Invite {
+		if a.inPlace != nil {
+			a.inPlace.Invited(peer, ipOf(a.links.get(coflow.Egress, peer).socket.RemoteAddr()), f.Text)
+		}
+		return nil
+	}
 	in := a.core.Receive(a.now, peer, &f.Message)
 	if in == nil {
 		return nil

@@ -28,3 +28,37 @@ The new one had two `Resume`s, and three or four relayed signals. All of those a
 
 A promised claim's program writes before the kernels have heard each other. That segment was held at the interface, which TCP takes for congestion, so the connection left slow start at once and for good.
 With 15% of new connections, flows of 20 KB took 18,000 packets of data and not 14,000. It is now held in netfilter, as any later one is.
+
+## Invitations
+
+A pool's claim was answered early only if the server's host had accepted one for that server. So the first on each route waited for both agents, with a goroutine, a query of the socket's owner and an urgent report of its own.
+On 160 hosts a small shuffle spent a third of its median time opening, and half of its tail.
+
+| how the client's host could know | verdict |
+| --- | --- |
+| It assumes that all hosts are alike. | No. One with `encrypt_payload` would reset the connection, where a refusal lets the program take a tunnel. |
+| The link's greeting says so. | No. Links come up while the kernel's programs still load. |
+| The directory says so. | No. It would outlast the agent that said it, and ports are each host's own setting. |
+| **The host says so on each link that it accepts, once it is ready.** | Chosen. It costs one message for a link, and ends with that link. |
+
+An invitation names the link's two addresses as the server sees them, and its ports. It covers only connections between those, so pods, further addresses and translated ones wait once, as before.
+A host must take a promised claim even if its port is crowded. So it withdraws its invitations when that first happens, and renews them a minute after the last time.
+
+It has a cost. If the server's host cannot find the socket, as behind a translated port, the first claims now lapse, and only the next hears why.
+
+## Measured
+
+These are 900 flows of 20 KB among 32 hosts, in shuffles of six, so that nearly every claim is its route's first. They ran in turn on six cores of a busy machine, before the kernels paired by themselves.
+
+| | before | six messages, and invitations |
+| --- | --- | --- |
+| messages | 8,800; 8,800 | 5,400; 5,400 |
+| packets on the links | 14,000; 14,000 | 9,300; 9,100 |
+| median CCT, ms | 12.0; 11.3 | 10.3; 9.5 |
+| of that until the last claim was answered | 7.0; 6.2 | 3.6; 3.5 |
+
+The first change alone took the messages. One run of `peak` on 160 hosts and 32 quiet cores had a median opening of 109 ms, against 178 to 298 on another machine. Its bytes then took 120 ms and not 65 to 82, and its mean CCT was the same.
+
+## What did not help
+
+We meant to relay a promised claim's first ask behind its `Open`, which would save a round trip. But agents that wait for a core are slower than kernels behind a queue, and [it had lost on an idle link](a-claim-is-a-label.md#what-did-not-help) too. It was not built again.

@@ -205,8 +205,8 @@ func TestAPortRefusesAPoolsCoflowsThatItCannotKeepMoving(t *testing.T) {
 		c.Hosts[0].Capacity = config.Rate(coflow.Mbps)
 	}})
 	pools := map[int]claimPool{2: b.openPoolOn(2), 3: b.openPoolOn(3)}
-	for host, pool := range pools {
-		pool.order(tunnel.OpClaim, b.connect(host, 0), b.register())
+	for host := range pools {
+		b.claim(b.connect(host, 0), b.register())
 	}
 	b.startCrowd(20, 1, 0)
 	late := b.connect(1, 0)

@@ -2,7 +2,6 @@ package inplace
 
 import (
 	"errors"
-	"net/netip"
 	"slices"
 
 	"github.com/shufflefair/shufflefair/internal/agent/inplace/clamp"
@@ -11,57 +10,11 @@ import (
 )
 
 // A claim that waits for the other host keeps its program waiting for two agents. Nearly all are accepted, so one is answered
-// early, by this host alone, if the other has just accepted one on the same route. It is then promised.
+// early, by this host alone, if the other has said that it takes such claims (welcomes.go). It is then promised.
 //
 // A promise is as good as an answer of both: the claim is saved, counted and judged from then on, and outlives either agent.
 // Only a refusal differs. It ends the claim, or if the other host objects, the connection. The next claim waits, so that its program
 // hears why. label.go has the other host's part. The agent's lock guards all of this.
-
-// maxWelcomes bounds the routes that are remembered.
-const maxWelcomes = 1 << 14
-
-// A route is all of a request that decides whether the other host can take it, except for what that host has at the time.
-type route struct {
-	local   netip.Addr
-	remote  netip.AddrPort
-	host    string // as the program has named it
-	server  coflow.Host
-	isNamed bool // The handshake has named the server.
-}
-
-// A welcome says that a host has accepted a claim on some route.
-type welcome struct {
-	peer coflow.Host
-	at   coflow.Time
-}
-
-// welcomes say which claims may be answered early.
-type welcomes struct {
-	byRoute   map[route]welcome
-	refusedAt map[coflow.Host]coflow.Time // That voids the host's earlier ones.
-}
-
-func (s *Service) routeOf(r Request) (route, clamp.Server, error) {
-	server, isNamed, err := s.ServerOf(r.Tuple)
-	return route{r.Tuple.Local.Addr(), r.Tuple.Peer, r.Host, server.Host, isNamed}, server, err
-}
-
-// noteWelcome follows the good answer to a claim that has waited for it.
-func (s *Service) noteWelcome(r Request) {
-	if len(s.welcomes.byRoute) >= maxWelcomes {
-		clear(s.welcomes.byRoute)
-	}
-	if way, _, err := s.routeOf(r); err == nil {
-		s.welcomes.byRoute[way] = welcome{r.Peer, s.locked.Now()}
-	}
-}
-
-// welcomingHost finds none if its agent may have restarted or stopped since its welcome.
-func (s *Service) welcomingHost(way route) (coflow.Host, bool) {
-	w, found := s.welcomes.byRoute[way]
-	linkedAt, linked := s.locked.LinkedAt(w.peer)
-	return w.peer, found && linked && w.at >= linkedAt && w.at > s.welcomes.refusedAt[w.peer]
-}
 
 // An Order is a claim or a release, of a connection that its claimant may not own.
 type Order struct {

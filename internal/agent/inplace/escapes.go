@@ -109,6 +109,7 @@ func (s *Service) followInterfaces() {
 	}
 	unreported, letGo := s.kernel.Unreported()
 	s.agent.WithLock(func() {
+		s.resumeInviting()
 		s.reportEscapes(unreported, errUnreported)
 		if letGo > 0 {
 			s.reportEscapes(letGo, errHiddenPins)

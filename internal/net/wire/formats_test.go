@@ -78,7 +78,7 @@ func TestDataPathFormatsArePinned(t *testing.T) {
 
 func TestNumbersArePinned(t *testing.T) {
 	compattest.PinNumbers(t, 1, Open, Ask, Data, Return, AbortSend, Detour)
-	compattest.PinNumbers(t, 8, Inquire, Resume, Credit, Ack, Done, AbortReceive, Reopen, Hangup, Keep, Kept)
+	compattest.PinNumbers(t, 8, Inquire, Resume, Credit, Ack, Done, AbortReceive, Reopen, Hangup, Keep, Kept, Invite)
 	compattest.PinNumbers(t, 1, OpSend, OpReceive, OpListen, OpReconfirm, OpData, OpEnd, OpFlush, OpTaken, OpConfirm, OpAbort,
 		OpWant, OpRewind, OpOffer, OpClosed, OpForget, OpReading, OpMet, OpClaimed, OpPassedOn, OpMissing)
 	compattest.PinNumbers(t, 0, Fresh, Resumed, Offered)

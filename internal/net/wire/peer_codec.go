@@ -149,7 +149,7 @@ func (m *Message) ReadFrame(from Source, payload *bufchain.Chain) error {
 	switch {
 	case !compat.Supported().Holds(m.Protocol):
 		return errStrict(m.Protocol)
-	case m.Kind < Open || m.Kind > Kept:
+	case m.Kind < Open || m.Kind > Invite:
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, m.Kind)
 	case !m.parseNumbers(h[36:]) || !m.InRange():
 		return fmt.Errorf("%w: an offset or a rate is out of range", ErrMalformed)
