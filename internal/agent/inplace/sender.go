@@ -36,6 +36,7 @@ type sender struct {
 	awaits      bool // The sender does not answer a flow of the other host, and so expects one in return.
 	stage       stage
 	isSent      bool // It is draining, and TCP has sent its last byte.
+	isHurried   bool // The peer's TCP has been asked for the ACK of that.
 	awaitsBytes bool // It opens its first flow at reopenAt, or once it has bytes or its end to tell of.
 	finDue      bool // See ending.
 	isNew       bool // The claim has had no flow yet, under any agent.
@@ -83,12 +84,7 @@ func (s *sender) follow(st clamp.State) {
 	if s.stage == draining && (st.Acked.Since(s.end(st)) >= 0 || cl.sentOffset(st.Acked, st) > cl.Size+1 || st.Has(clamp.Gone)) {
 		s.stage = finished
 	}
-	if s.stage == draining && !s.isSent && st.Sent.Since(s.end(st)) >= 0 {
-		s.isSent = true
-		if !s.awaitsOnlyDone() {
-			cl.conn.inject(hurryAck)
-		}
-	}
+	s.isSent = s.isSent || s.stage == draining && st.Sent.Since(s.end(st)) >= 0
 	if s.hidesReset(st) || s.flow != nil && s.flow.ending != s.ending(st) {
 		s.dropFlow("a newer flow replaces it")
 		s.reopenAt = 0
@@ -108,6 +104,14 @@ func (s *sender) follow(st clamp.State) {
 		locked.Core().Sender.FinishLane(locked.Now(), f.out, cl.Size-f.from)
 	case cl.closed && cl.Ours && cl.isJudged() && !st.Has(clamp.FinSent) && cl.conn.InBand(): // Without signals, the floor needs both ends held.
 		locked.Core().Sender.ReleaseLane(locked.Now(), f.out)
+	}
+}
+
+// hurry keeps the peer's TCP from delaying the ACK for which the flow's end waits.
+func (s *sender) hurry() {
+	if s.stage == draining && s.isSent && !s.isHurried && !s.awaitsOnlyDone() {
+		s.isHurried = true
+		s.claim.conn.inject(hurryAck)
 	}
 }
 
