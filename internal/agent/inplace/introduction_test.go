@@ -1,8 +1,12 @@
 package inplace_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,4 +80,30 @@ func TestAHostThatHasComeToEncryptTakesNoIntroduction(t *testing.T) {
 	}
 	resumeClient()
 	b.expectEndedForEncryption(p)
+}
+
+// The server's kernel draws an ACK from its TCP with four bytes that it has had. Any others could enter the stream. TCP names them in that ACK.
+func TestAnIntroductionRepeatsOnlyOldBytes(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
+	var port atomic.Uint32
+	var namesOldBytes atomic.Bool
+	first := b.middlebox(func(from int, s []byte) bool {
+		if header := s[:4*(s[12]>>4)]; from == 1 && uint32(binary.BigEndian.Uint16(s[2:])) == port.Load() {
+			ack := binary.BigEndian.Uint32(s[8:])
+			block := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, ack-4), ack)
+			namesOldBytes.CompareAndSwap(false, bytes.HasSuffix(header, block))
+		}
+		return true
+	})
+	pool, p := b.openPool(), b.dial(0, 1, first.client.RemoteAddr().(*net.TCPAddr).AddrPort(), b.servers[1])
+	port.Store(uint32(p.client.LocalAddr().(*net.TCPAddr).Port))
+	pool.order(tunnel.OpClaim, first, b.register())
+	cf := b.register()
+	b.inject(fault.PauseAgent, 1)
+	pool.order(tunnel.OpClaim, p, cf)
+	b.transfer(p.client, p.server, requestSize)
+	if !namesOldBytes.Load() {
+		t.Error("the server's TCP has not had the four bytes before its next")
+	}
 }

@@ -28,6 +28,8 @@ The kernel takes introductions only on `tunnel_ports`, not under `encrypt_payloa
 
 **Tests.** `TestAPoolsFirstClaimMovesWhileTheServersAgentIsDown` and `TestAHostThatHasComeToEncryptTakesNoIntroduction`. Four older tests needed a connection that waits unpaired. They now stage that on a path that drops signals, and check what they did.
 
+**A bug in the first version.** The server's kernel draws an ACK from its TCP by repeating four old bytes. It took their place from a field that a new slot had not set, so once in some 65,000 introductions they could have entered the stream. We found that by reading, while we traced a server that had never answered. `TestAnIntroductionRepeatsOnlyOldBytes` shows it. A ping to a slot that has yet to see an ACK now draws one too.
+
 **Cost.** While a server's agent is down, its kernel goes by that agent's settings. So a first claim's bytes can arrive in clear during the restart that turns `encrypt_payload` on, as a later claim's already could.
 
 **What is left.** A path that drops signals still needs both agents. So does a connection whose server has kept a slot while its client has lost its own.

@@ -45,6 +45,7 @@ static __always_inline void begin_watching(struct slot *slot, struct tcp_sock *t
 	slot->ack_and_edge = (__u64)ack << 32 | ack;
 	slot->written = slot->sent = ack - 1;
 	slot->peer_seq = slot->read = tp->copied_seq;
+	slot->expected = tp->rcv_nxt; // Old bytes must lie before this, or TCP would take them for new.
 	record_unlocked(slot, tp, sk);
 	record_ack(slot, ack, ack + tp->snd_wnd);
 	begin_lanes(slot, slot->sent, slot->peer_seq);
