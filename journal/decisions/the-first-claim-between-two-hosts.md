@@ -59,6 +59,22 @@ These are 900 flows of 20 KB among 32 hosts, in shuffles of six, so that nearly 
 
 The first change alone took the messages. One run of `peak` on 160 hosts and 32 quiet cores had a median opening of 109 ms, against 178 to 298 on another machine. Its bytes then took 120 ms and not 65 to 82, and its mean CCT was the same.
 
+These are `peak` on 40 hosts and six cores of a busy machine, in turn, once the kernels paired by themselves. The second column also has [the shorter ending](how-few-messages-end-a-claim.md).
+
+| | without invitations | with them |
+| --- | --- | --- |
+| a small shuffle's opening, ms: median | 76; 51 | 25; 39 |
+| the same, of the slowest 1% | 417; 438 | 115; 128 |
+| the whole, ms: median | 302; 202 | 146; 223 |
+| small p99 | 286; 233 | 158; 212 |
+| mean CCT, ms | 1,444; 1,298 | 1,032; 1,270 |
+| longest stall, s | 0.41; 0.48 | 0.38; 0.63 |
+| thousands of messages | 56; 54 | 50; 53 |
+
+The opening is clearly shorter. Some of that wait has only moved into the bytes' time, since the server's agent must still take the flow up. The rest is within the noise.
+
+**The simulator does not model any of this.** Its claims wait for both hosts, and have one flow, with a `Resume` in the place of the flow back.
+
 ## What did not help
 
 We meant to relay a promised claim's first ask behind its `Open`, which would save a round trip. But agents that wait for a core are slower than kernels behind a queue, and [it had lost on an idle link](a-claim-is-a-label.md#what-did-not-help) too. It was not built again.
