@@ -36,17 +36,21 @@ func (o *orders) give(ctx context.Context, agent tunnel.Caller, order tunnel.Ord
 	if err := s.pool.Send(order); err != nil {
 		return err
 	}
+	var event tunnel.Event
 	select {
-	case event := <-answer:
-		if event.Kind == tunnel.Broken {
-			return &event.Error
-		}
-		return nil
+	case event = <-answer:
 	case <-s.lost:
-		return errAgentLost
+		if len(answer) == 0 { // The agent may have answered before it hung up.
+			return errAgentLost
+		}
+		event = <-answer
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if event.Kind == tunnel.Broken {
+		return &event.Error
+	}
+	return nil
 }
 
 func (o *orders) connect(ctx context.Context, agent tunnel.Caller) (*orderSession, error) {
