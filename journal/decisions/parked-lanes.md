@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: current. **A lane that waits sends no message, and wakes no agent. That takes a third off the messages of 160 slow hosts, and a fifth off their steps. On fast ports with full cores, only a few lanes are under way, which halves the small p99. The means still miss their targets.**
+Status: current. **A lane that waits sends no message, and wakes no agent. That takes a third off the messages of 160 slow hosts, and a fifth off their steps. On fast ports with full cores, only a few lanes are under way, which gives half of CUBIC's small p99 at about its mean. The slow hosts still miss their targets.**
 
 ## The problem
 
@@ -53,7 +53,9 @@ With 8 hosts of 25 Gbps on 32 cores the gates never bind, and every lane moves a
 
 We wanted no mode at all, and found that one is needed. Few lanes gain only by leaving the port idle for the sake of the cores. A host whose connections are each limited to 5 Gbps, as in some clouds, looks the same from its lanes, and two of them would carry 10 of its 25. In the simulator, which has no cores, one place costs 47% of the mean and two cost 9%.
 
-So a fast port with waiting lanes reads `/proc/stat` ten times a second (`host/places.go`). While under a fifth of the cores' time is idle and the kernel has over half, its places halve, from four down to one. Otherwise they grow by one, and beyond 16 there is no limit. A lane with any ask or credit out takes a whole place, however few its bytes. Each class of coflows counts only its own lanes and those above it, and the slice, probes and short messages need none.
+So a fast port with waiting lanes reads `/proc/stat` ten times a second (`host/places.go`). While under a fifth of the cores' time is idle and the kernel has over half, it has four places, or half of what it had if that is more. Otherwise they grow by one, and beyond 16 there is no limit. A lane with any ask or credit out takes a whole place, however few its bytes. Each class of coflows counts only its own lanes and those above it, and the slice, probes and short messages need none.
+
+The first form halved down to one place:
 
 | `bytes32`, in turn on quiet cores | small p99 | mean CCT, ms | thousands of packets |
 | --- | --- | --- | --- |
@@ -62,8 +64,16 @@ So a fast port with waiting lanes reads `/proc/stat` ten times a second (`host/p
 | places, with a frame in hand and whole asks | 77; 41; 74 | 602; 497; 492 | 2,954; 2,876; 2,905 |
 | CUBIC, one run | 104 | 372 | 2,852 |
 
-The first run of places lost 16 core-seconds to the hypervisor. **By themselves, places halve the p99 and cost a third of the mean,** since a lone lane waits for its agents between frames. They need the longer turns of the third row.
-In single runs on another machine, one fixed place had 149 and 1,098 ms, and a limit of two fifths idle had 89 and 915 ms.
+The first run of places lost 16 core-seconds to the hypervisor. That form halved the p99 and cost a third of the mean, since a lone lane waits for its agents between frames.
+In single runs on another machine, one fixed place had 149 and 1,098 ms, and a limit of two fifths idle had 89 and 915 ms. So we raised the least number, and timed that on a third machine, with no longer turns:
+
+| `bytes32` | small p99 | mean CCT, ms |
+| --- | --- | --- |
+| narrow while late, one run | 106 | 450 |
+| two places at least | 49; 50 | 499; 408 |
+| **four places at least** | 57; 43 | 407; 332 |
+
+CUBIC had about 104 and 380 ms on the other machines, and did not run on this one.
 
 **Costs.** Where other work of the kernel fills the cores, such as a disk's, slow connections can hold all places. A host under a quota of processor time has idle cores, and so gets no places.
 

@@ -17,13 +17,13 @@ import (
 // See journal/decisions/parked-lanes.md.
 
 const (
-	// A port is fast if a place is more than one packet of it.
+	// A port is fast if two places are more than one packet of it.
 	largestPacket = 64 << 10
-	// sendPlace and creditPlace are what a place adds to each port's window. Windows of under two places lose more than they gain.
-	sendPlace   = 350 * time.Microsecond
-	creditPlace = time.Millisecond
-	// A port begins with firstPlaces, and has no limit again beyond mostPlaces.
-	firstPlaces, mostPlaces = 4, 16
+	// sendPlace and creditPlace are what a place adds to each port's window.
+	sendPlace   = 175 * time.Microsecond
+	creditPlace = 500 * time.Microsecond
+	// With fewer than leastPlaces, a port waits for its agents between frames. Beyond mostPlaces it has no limit.
+	leastPlaces, mostPlaces = 4, 16
 	// Cores are full if under mostIdle of their time is idle, and the kernel has over leastKernel of it. A job's own work does not count.
 	mostIdle, leastKernel = 0.2, 0.5
 	// CoreUsePeriod is how often a busy host wants to know that.
@@ -42,7 +42,7 @@ type places struct {
 func (h *Host) WantsCoreUse(now coflow.Time) bool {
 	p := &h.Kernel.book.places
 	waiting := h.Sender.sched.backlogs[laneBacklog] + h.Receiver.sched.backlogs[laneBacklog]
-	isDue := waiting > 0 && now >= p.askedAt+CoreUsePeriod && h.terms.GateCapacity().Over(sendPlace) > largestPacket && !h.terms.Observing()
+	isDue := waiting > 0 && now >= p.askedAt+CoreUsePeriod && h.terms.GateCapacity().Over(2*sendPlace) > largestPacket && !h.terms.Observing()
 	if isDue {
 		p.askedAt = now
 	}
@@ -54,10 +54,8 @@ func (h *Host) CoresUsed(now coflow.Time, idle, kernel float64) {
 	p := &h.Kernel.book.places
 	p.heardAt = now
 	switch isFull := idle < mostIdle && kernel > leastKernel; {
-	case isFull && p.number == 0:
-		p.number = firstPlaces
 	case isFull:
-		p.number = max(p.number/2, 1)
+		p.number = max(p.number/2, leastPlaces)
 	case p.number > 0:
 		p.number = (p.number + 1) % (mostPlaces + 1)
 	}
@@ -74,7 +72,7 @@ func (p *places) narrow(window, place time.Duration) time.Duration {
 	if p.number == 0 {
 		return window
 	}
-	return min(window, time.Duration(max(p.number, 2))*place)
+	return min(window, time.Duration(p.number)*place)
 }
 
 // leastCharge is what a flow with anything out takes of its port's window, if that is divided into so many more than the places.

@@ -52,8 +52,9 @@ func TestOnlyCoresThatTheKernelFillsLimitTheLanesUnderWay(t *testing.T) {
 		sending, receiving int
 	}{
 		"full once":        {[]use{full}, 0, 4, 5},
-		"full for long":    {[]use{full, full, full, full}, 0, 1, 2},
-		"with room again":  {[]use{full, full, full, roomy, roomy}, 0, 3, 4},
+		"full for long":    {[]use{full, full, full, full}, 0, 4, 5},
+		"with room again":  {[]use{full, full, full, roomy, roomy}, 0, 6, 7},
+		"full again":       {[]use{full, roomy, roomy, roomy, roomy, roomy, roomy, full}, 0, 5, 6},
 		"with room":        {[]use{roomy, roomy}, 0, 20, 20},
 		"full of a job":    {[]use{computing, computing}, 0, 20, 20},
 		"no longer looked": {[]use{full, full}, placesTTL + CoreUsePeriod, 20, 20},
