@@ -19,7 +19,22 @@ import (
 func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 	testenv.Long(t)
 	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
-	watches := b.startCrowd(20, 0, 1)[10:] // The older ones may have their turns.
+	b.expectMovesWhileAgentsStand(b.startCrowd(20, 0, 1)[10:]) // The older ones may have their turns.
+}
+
+// A host with no lease lends its kernel nothing.
+func TestStarvedCoflowsMoveWithNoLeaseWhileBothAgentsStandStill(t *testing.T) {
+	testenv.Long(t)
+	b := newTestbedOn(t, netns.Config{Congestion: "cubic"}, cluster.Options{Hosts: 2})
+	watches := b.startCrowd(20, 0, 1)[10:]
+	b.inject(fault.KillCoordinators, 0)
+	for host := range 2 {
+		b.eventually("the lease has expired", func() bool { return b.metric(host, "agent_at_floor") == "1" })
+	}
+	b.expectMovesWhileAgentsStand(watches)
+}
+
+func (b *testbed) expectMovesWhileAgentsStand(watches []*gapWatch) {
 	signalBoth := func(s syscall.Signal) {
 		for host := range 2 {
 			b.check(syscall.Kill(b.AgentPID(host), s))
@@ -36,7 +51,7 @@ func TestStarvedCoflowsMoveWhileBothAgentsStandStill(t *testing.T) {
 	moved := map[int]bool{}
 	for stops := 0; len(moved) < len(watches); awaitNextStop() {
 		if stops == 200 || b.ctx.Err() != nil {
-			t.Fatalf("only %d of %d coflows have moved during %d stops", len(moved), len(watches), stops)
+			b.Fatalf("only %d of %d coflows have moved during %d stops", len(moved), len(watches), stops)
 		}
 		began := time.Now()
 		signalBoth(syscall.SIGSTOP)

@@ -80,8 +80,12 @@ func (t *tenure) Look() lane.State {
 const gossipUnit = 1024
 
 func (t *tenure) SetTerms(terms lane.Terms) {
+	becomesEligible := t.side == coflow.Egress && terms.Minimum && !t.terms.Minimum
 	t.terms = terms
 	if cl := t.claim; t.hasLane() {
+		if becomesEligible && standsStill(cl.conn.State()) { // Its TCP may not probe again for minutes.
+			cl.conn.inject(prompt)
+		}
 		if cl.isUnclaimed() || terms.Busiest > cl.busiest { // Only an inferred coflow's figure can fall.
 			cl.busiest = terms.Busiest
 		}

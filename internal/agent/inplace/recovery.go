@@ -51,12 +51,15 @@ func (c *connection) noteSending(st clamp.State) {
 	}
 }
 
+// standsStill reports whether a connection has bytes to send, and none under way.
+func standsStill(st clamp.State) bool { return st.Acked == st.Sent && st.Written.Since(st.Sent) > 0 }
+
 // attendToWait keeps TCP ready to send while the connection waits for grants, and delivers an ACK that was held back.
 func (c *connection) attendToWait(st clamp.State) {
 	r := &c.recovery
 	now := c.service.locked.Now()
 	c.noteSending(st)
-	waits := st.Acked == st.Sent && st.Written.Since(st.Sent) > 0
+	waits := standsStill(st)
 	// An ACK that narrows the window can overtake the one that widens it. TCP would then wait for its next probe.
 	if waits && (c.LetsSend(st) || c.IsHeld()) {
 		c.inject(prompt)

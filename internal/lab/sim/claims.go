@@ -139,6 +139,7 @@ func (m *machine) deliverPrompts() {
 	for _, s := range m.kernel.prompted {
 		if !s.gone {
 			m.pump(s, s.promptFlags)
+			m.keepProbing(s)
 			m.transmit(s)
 		}
 		s.isPrompted, s.promptFlags = false, 0

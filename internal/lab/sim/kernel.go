@@ -9,15 +9,12 @@ import (
 	"github.com/shufflefair/shufflefair/internal/sched/trace"
 )
 
-// This file follows lane.h, budget.h and minimum.h in package clamp, and its functions have the same names. Change both together.
+// This file follows lane.h and budget.h in package clamp, and its functions have the same names. Change both together.
 
 const (
-	mostReach    = 32 << 20
-	minimumLasts = 100 * time.Millisecond
-	minimumPart  = 50
-	minimumDepth = 300 * time.Millisecond
-	soon         = 1500 * time.Microsecond
-	wakeUp       = 20 * time.Microsecond // from the kernel's call until its agent runs
+	mostReach = 32 << 20
+	soon      = 1500 * time.Microsecond
+	wakeUp    = 20 * time.Microsecond // from the kernel's call until its agent runs
 )
 
 // A kernel is the part of a machine that goes on while its agent is dead or paused. It implements lane.Kernel.
@@ -38,7 +35,7 @@ type kernel struct {
 	connections    int
 	use            lane.FloorUse
 	busy, wereBusy int // of those at the floor, in this sweep and the last
-	minimumPaidAt  [2]coflow.Time
+	minimums       [2]minimumTurns
 
 	passed [2]tally // by side
 	clock
@@ -228,47 +225,6 @@ func (m *machine) goal(s *socket, stage lane.Stage) (from, to coflow.Bytes) {
 		to = min(to, max(s.terms.Favour.To, from+segment))
 	}
 	return from, to
-}
-
-func (m *machine) takeMinimum(side coflow.Side, n coflow.Bytes) bool {
-	k := &m.kernel
-	next := max(k.minimumPaidAt[side], m.local-minimumDepth) + k.budgets[lane.Send].Rate.Time(n*minimumPart)
-	if next <= m.local {
-		k.minimumPaidAt[side] = next
-	}
-	return next <= m.local
-}
-
-func (m *machine) sendMinimum(s *socket) (flags signalFlags) {
-	from, to := max(s.limits[lane.Send], s.moved), min(s.ready, s.moved+segment)
-	if !s.terms.Minimum || !s.inBand || s.moved != s.acked || to <= from ||
-		m.local >= m.kernel.lendsUntil || s.floorFrom != 0 || m.local-s.sentAt < lane.PersistTime {
-		return 0
-	}
-	if m.local >= s.floorPaidAt[lane.Ask]+minimumLasts {
-		if !m.takeMinimum(coflow.Egress, to-from) {
-			return 0
-		}
-		s.floorPaidAt[lane.Ask], s.limits[lane.Ask], flags = m.local, max(s.limits[lane.Ask], to), starved
-	}
-	if to > s.limits[lane.Credit] {
-		return flags
-	}
-	m.grantMinimum(s, lane.Send, from, to)
-	return 0
-}
-
-func (m *machine) creditMinimum(s *socket) {
-	from, to := max(s.limits[lane.Credit], s.moved), min(s.limits[lane.Ask], s.moved+segment)
-	if s.terms.Window > 0 && m.local < m.kernel.lendsUntil && s.floorFrom == 0 && to > from && m.takeMinimum(coflow.Ingress, to-from) {
-		m.grantMinimum(s, lane.Credit, from, to)
-	}
-}
-
-func (m *machine) grantMinimum(s *socket, stage lane.Stage, from, to coflow.Bytes) {
-	if m.kernel.budgets[stage].grant(s, stage, 1, to-from, m.local) > 0 {
-		m.raiseFromBudget(s, stage, to, to-from)
-	}
 }
 
 func (m *machine) raiseFromBudget(s *socket, stage lane.Stage, to, n coflow.Bytes) {

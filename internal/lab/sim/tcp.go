@@ -23,8 +23,6 @@ const (
 	leastWindow = 256 << 10
 	// Linux rounds a timer of 200 ms up by at most timerSlack.
 	timerSlack = 12 * time.Millisecond
-	// The agent shuts the window of a connection that has waited for 100 ms, and TCP then starts its persist timer.
-	firstWindowProbe = 100*time.Millisecond + lane.PersistTime
 )
 
 // By default, Linux tunes a send buffer to between these two sizes.
@@ -44,7 +42,6 @@ type socket struct {
 	written, acked, edge coflow.Bytes // a sender's
 	taken                coflow.Bytes // a receiver's
 	sentTill, gotTill    coflow.Time  // Its packets keep their order.
-	sentAt, probedAt     coflow.Time  // when it last sent bytes, and probed a window that its own kernel had shut
 	persistAt            coflow.Time  // when a sender's persist timer runs out, or 0
 	gone                 bool
 
@@ -85,7 +82,9 @@ type slot struct {
 
 	floorFrom, aloneUntil coflow.Time
 	floor                 floorLane
-	floorPaidAt           [lane.Stages]coflow.Time
+
+	stand
+	triedAt coflow.Time
 }
 
 type packetKind uint8
@@ -166,7 +165,7 @@ func (m *machine) transmit(s *socket) {
 
 func (m *machine) sendBytes(s *socket, n coflow.Bytes) {
 	m.traceLane(s, trace.Sent, n)
-	s.moved, s.persistAt, s.sentAt = s.moved+n, 0, m.local
+	s.moved, s.persistAt = s.moved+n, 0
 	m.countPassed(s, lane.Ask, n)
 	m.pump(s, 0)
 	m.emit(s, tcpPacket{kind: dataPacket, bytes: n})
@@ -228,14 +227,14 @@ func (m *machine) takePacket(p *tcpPacket) {
 		if p.flags&pong != 0 {
 			s.pingedAt, s.inBand = 0, true
 		}
-		if p.flags&starved != 0 {
-			m.creditMinimum(s)
-		}
-		if p.flags&(ping|starved) != 0 {
+		if p.flags&starved != 0 && m.creditMinimum(s) || p.flags&ping != 0 {
 			answer = pong
 		}
 	}
 	m.pump(s, answer)
+	if p.flags&pong != 0 {
+		m.keepProbing(s)
+	}
 	m.transmit(s)
 }
 
@@ -282,17 +281,6 @@ func (m *machine) readSocket(s *socket) {
 		edge = min(edge, s.limits[lane.Credit])
 	}
 	m.emit(s, tcpPacket{kind: ackPacket, acked: s.moved, taken: s.taken, edge: edge})
-}
-
-// probeShutWindow is TCP's first probe after a connection has last sent. The later ones back off, and are left out.
-func (m *machine) probeShutWindow(s *socket) {
-	if s.probedAt < s.sentAt && m.local-s.sentAt >= firstWindowProbe {
-		s.probedAt = m.local
-		if s.terms.Minimum && !s.gone {
-			m.pump(s, 0)
-			m.transmit(s)
-		}
-	}
 }
 
 // probeWindow has the receiver repeat its window, if that is shut.

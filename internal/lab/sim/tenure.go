@@ -79,6 +79,9 @@ func (t *tenure) SetTerms(terms lane.Terms) {
 	if terms.Favour.To > 0 {
 		terms.Favour.To += t.origin
 	}
+	if s := t.socket; terms.Minimum && !s.terms.Minimum && s.acked == s.moved && s.written > s.moved {
+		t.machine.prompt(s, 0)
+	}
 	t.socket.terms, t.socket.busiest = terms, max(t.socket.busiest, terms.Busiest)
 }
 

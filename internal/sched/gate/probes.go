@@ -138,6 +138,12 @@ func (g *Gate) IsCrowded(f *Flow) bool {
 	return coflow.Bytes(g.probes.backlogged)*f.segment > g.probeRate(f).Over(crowdedRound)
 }
 
+// HasCrowd is IsCrowded for the port alone.
+func (g *Gate) HasCrowd() bool {
+	coflows, room := g.ProbeRoom(crowdedRound)
+	return coflow.Bytes(coflows)*g.largestSegment > room
+}
+
 // ProbeRoom returns how many coflows are backlogged, and what the slice leaves of the port in some time.
 func (g *Gate) ProbeRoom(span time.Duration) (coflows int, room coflow.Bytes) {
 	return g.probes.backlogged, (g.bucket.rate - g.sliceRate()).Over(span)

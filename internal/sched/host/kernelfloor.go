@@ -69,14 +69,15 @@ func (k *Kernel) FundFloor(now coflow.Time, payer lane.FloorPayer, use lane.Floo
 		fund := &k.funds[side]
 		paid := payer.CollectFloor(coflow.Side(side))
 		fund.sharesCap = use.Connections > 0 && p.gate.SharesCapWithFloor(now)
-		if paid == 0 && fund.kept == 0 && use.Connections == 0 {
+		isNeeded := use.Connections > 0 || p.fundsMinimums()
+		if paid == 0 && fund.kept == 0 && !isNeeded {
 			continue
 		}
 		floor, recent := k.Floor(), min(paid, fund.kept)
 		p.gate.ChargeFloor(now, min(paid, floor.Port), recent) // Any more has left the port's window.
 		p.gate.Arrived(now, min(use.Moved[side], floor.Port))
 		fund.demand, fund.kept = max(fund.demand*7/8, recent*3/2), 0
-		if use.Connections > 0 {
+		if isNeeded {
 			reserve := max(k.terms.Capacity().Over(reserveTime), reserveSegments*max(k.book.largestSegment, usualSegment))
 			fund.kept = min(fund.demand+reserve, floor.Beside[side])
 		}

@@ -1,28 +1,72 @@
 package host
 
-// The kernels pay each coflow a minimum, even while both agents wait for a core. A sender chooses the lane for that: the one that
-// moved last, since its TCP is the next to probe its window. The probes of progress.go cover all other cases.
-//
-// See journal/decisions/the-kernel-pays-a-minimum.md.
+import (
+	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sched/gate"
+	"github.com/shufflefair/shufflefair/internal/sched/lane"
+)
 
+// The kernels pay each coflow a minimum, with no lease and no step of either agent. That takes a TCP that keeps probing its window,
+// so a sender leaves only one waiting lane of each coflow eligible. An idle lane is eligible in advance, since the agent may be late
+// to see its next bytes. The probes of progress.go cover crowded ports, resting readers and paths that pass no signals.
+//
+// See journal/decisions/progress-needs-no-agent.md.
+
+// reviewMinimum follows any change to an outbound flow. It prefers the lane that moved last, which needs no minimum while its coflow
+// moves. An heir of a lane that has run dry may have to wait for findMinimum.
 func (s *sendScheduler) reviewMinimum(out *Outbound) {
-	fits := s.terms.Rules().Promises() && out.backlogged() && out.readerState != resting && !out.isStuck() && !s.gate.IsCrowded(&out.gated)
-	switch chosen := out.coflow.minimumOn; {
-	case !fits || chosen == nil:
-		out.setMinimum(fits)
-	case out.movedAt > chosen.movedAt:
-		chosen.setMinimum(false)
-		out.setMinimum(true)
+	c := out.coflow
+	isEligible := out.usesLane() && s.terms.Rules().Promises() && out.readerState != resting && !out.isStuck() && !s.gate.IsCrowded(&out.gated)
+	switch chosen := c.minimumOn; {
+	case !isEligible || !out.backlogged():
+		if chosen == out {
+			c.minimumOn = nil
+		}
+	case chosen == nil:
+		c.minimumOn = out
+	case out.movedAt > chosen.movedAt+gate.ReviewPeriod/2:
+		c.minimumOn = out
+		chosen.allowMinimum(false)
+	default:
+		isEligible = chosen == out
+	}
+	if out.lane != nil {
+		out.allowMinimum(isEligible)
 	}
 }
 
-func (out *Outbound) setMinimum(gets bool) {
-	terms := out.lane.terms
-	if gets {
-		out.coflow.minimumOn = out
-	} else if terms.Minimum {
-		out.coflow.minimumOn = nil
+// findMinimum is a coflow's part of a review.
+func (s *sendScheduler) findMinimum(c *hostCoflow) {
+	if c.minimumOn != nil {
+		s.reviewMinimum(c.minimumOn)
 	}
-	terms.Minimum = gets
-	out.lane.setTerms(terms)
+	if c.ports[coflow.Egress].Backlogged == 0 || s.backlogs[laneBacklog] == 0 {
+		return
+	}
+	for _, f := range c.ports[coflow.Egress].gated.Flows() {
+		if c.minimumOn != nil {
+			return
+		}
+		if out, is := f.Owner.(*Outbound); is {
+			s.reviewMinimum(out)
+		}
+	}
+}
+
+func (f *flow) allowMinimum(allowed bool) {
+	terms := f.lane.terms
+	terms.Minimum, terms.RefusesMinimum = allowed, !allowed && f.side == coflow.Ingress
+	f.lane.setTerms(terms)
+}
+
+// reviewMinimum follows any change to an inbound flow. The kernel knows neither a reader's limit, nor a path's pace, nor a crowd's turns.
+func (s *creditScheduler) reviewMinimum(in *Inbound) {
+	if in.usesLane() {
+		in.allowMinimum(s.terms.Rules().Promises() && in.limit >= lane.Unlimited && !s.gate.Yields(&in.gated) && !s.gate.IsCrowded(&in.gated))
+	}
+}
+
+// fundsMinimums reports whether the port's minimums come out of the floor's funds, since a host with no lease lends nothing.
+func (p *lanePort) fundsMinimums() bool {
+	return p.terms.GatesAtFloor() && p.terms.Rules().Promises() && p.backlogs[laneBacklog] > 0 && !p.gate.HasCrowd()
 }

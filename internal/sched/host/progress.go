@@ -44,7 +44,7 @@ type progress struct {
 	couldSendAt   coflow.Time // when one of its outbound flows was last open and backlogged, or passed the meter out of turn
 	askRepeatedAt coflow.Time // when one of its lanes' asks was last repeated
 	probeAskedAt  coflow.Time // when one of them last asked for a probe
-	minimumOn     *Outbound   // the lane that gets its minimum, or nil
+	minimumOn     *Outbound   // the waiting lane that gets its minimum, or nil
 	nextToOpen    *Outbound   // during a review, the flow that may pass the meter out of turn
 }
 

@@ -109,9 +109,10 @@ type Terms struct {
 	Favour Favour
 	// Attended says that the ranks are not all that there is to know, as for a probe. Such a lane wakes the core when it waits.
 	Attended bool
-	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime.
-	Minimum bool
-	Window  coflow.Bytes // A sender asks for no more than this beyond what has moved.
+	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime. A receiver
+	// whose lane has no flow agrees to that too, so one that has says either Minimum or RefusesMinimum.
+	Minimum, RefusesMinimum bool
+	Window                  coflow.Bytes // A sender asks for no more than this beyond what has moved.
 	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
 	Standing coflow.Bytes
 	Busiest  coflow.Bytes // as in wire.Message

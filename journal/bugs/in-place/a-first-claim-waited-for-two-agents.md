@@ -19,7 +19,7 @@ The kernel takes introductions only on `tunnel_ports`, not under `encrypt_payloa
 | Answer no first claim early. | The program would wait just as long, only in its claim, where the audit does not look. |
 | Introduce only after 200 ms. | The race between the kernel's slot and the agent's would be rare, and so untested. The first ask would also come a round trip later. |
 
-**What it gained by itself.** These are single runs on three cores, with the new minimum in both.
+**What it gained by itself.** These are single runs on three cores, with [the new minimum](../../decisions/progress-needs-no-agent.md) in both.
 
 | | longest stall, s | stalls over 0.6 s; over 1 s | small p50 / p99 | mean CCT, ms |
 | --- | --- | --- | --- | --- |

@@ -6,6 +6,7 @@
 
 #include "bbr.h"
 #include "intercept.h"
+#include "minimum.h"
 #include "winding.h"
 
 // describe is not inlined, so that the object says how a socket_info is laid out.
@@ -113,7 +114,7 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 		measure(slot, tp);
 		known_edge = FRESH(tp->snd_una);
 		known_edge += FRESH(tp->snd_wnd);
-		backoff = ((struct inet_connection_sock *)tp)->icsk_backoff;
+		backoff = backoff_of(tp);
 	}
 	bpf_sk_release(sk);
 	if (enlist(number))
@@ -129,6 +130,8 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 		if (backoff) // A wide window ends that. TCP tries a segment, which is held.
 			send_copy(skb, ETH_HLEN, number, WHOLE_WINDOW, 0);
 		narrower = true;
+	} else if (backoff) {
+		keep_probing(skb, ETH_HLEN, number);
 	}
 	if (narrower || after(edge, known_edge) || slot->held & HELD_BYTES || (retries && edge != (__u32)newest))
 		show_window(skb, ETH_HLEN, slot, number, narrower);

@@ -520,12 +520,13 @@ type bpfTuple struct {
 type bpfUrgency uint32
 
 const (
-	bpfUrgencyURGENT_RANK   bpfUrgency = 1
-	bpfUrgencyGETS_MINIMUM  bpfUrgency = 2
-	bpfUrgencyATTENDED      bpfUrgency = 4
-	bpfUrgencyFAVOURED      bpfUrgency = 8
-	bpfUrgencyURGENT_FAVOUR bpfUrgency = 64
-	bpfUrgencyHAS_CAP       bpfUrgency = 16
+	bpfUrgencyURGENT_RANK     bpfUrgency = 1
+	bpfUrgencyGETS_MINIMUM    bpfUrgency = 2
+	bpfUrgencyATTENDED        bpfUrgency = 4
+	bpfUrgencyFAVOURED        bpfUrgency = 8
+	bpfUrgencyURGENT_FAVOUR   bpfUrgency = 64
+	bpfUrgencyHAS_CAP         bpfUrgency = 16
+	bpfUrgencyREFUSES_MINIMUM bpfUrgency = 128
 )
 
 // Names of all BPF objects in the ELF.
@@ -542,6 +543,7 @@ const (
 	bpfMapCluster      = "cluster"
 	bpfMapFloorTallies = "floor_tallies"
 	bpfMapInterfaces   = "interfaces"
+	bpfMapMinimumTurns = "minimum_turns"
 	bpfMapMisses       = "misses"
 	bpfMapNotes        = "notes"
 	bpfMapReserved     = "reserved"
@@ -643,6 +645,7 @@ type bpfMapSpecs struct {
 	Cluster      *ebpf.MapSpec `ebpf:"cluster"`
 	FloorTallies *ebpf.MapSpec `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.MapSpec `ebpf:"interfaces"`
+	MinimumTurns *ebpf.MapSpec `ebpf:"minimum_turns"`
 	Misses       *ebpf.MapSpec `ebpf:"misses"`
 	Notes        *ebpf.MapSpec `ebpf:"notes"`
 	Reserved     *ebpf.MapSpec `ebpf:"reserved"`
@@ -688,6 +691,7 @@ type bpfMaps struct {
 	Cluster      *ebpf.Map `ebpf:"cluster"`
 	FloorTallies *ebpf.Map `ebpf:"floor_tallies"`
 	Interfaces   *ebpf.Map `ebpf:"interfaces"`
+	MinimumTurns *ebpf.Map `ebpf:"minimum_turns"`
 	Misses       *ebpf.Map `ebpf:"misses"`
 	Notes        *ebpf.Map `ebpf:"notes"`
 	Reserved     *ebpf.Map `ebpf:"reserved"`
@@ -709,6 +713,7 @@ func (m *bpfMaps) Close() error {
 		m.Cluster,
 		m.FloorTallies,
 		m.Interfaces,
+		m.MinimumTurns,
 		m.Misses,
 		m.Notes,
 		m.Reserved,

@@ -40,6 +40,8 @@ static __always_inline bool wants_errors(struct inet_sock *inet)
 	return HAS_BIT(ipv6, recverr) && ipv6 && BPF_CORE_READ_BITFIELD_PROBED(ipv6, recverr);
 }
 
+static __always_inline __u32 backoff_of(struct tcp_sock *tp) { return ((struct inet_connection_sock *)tp)->icsk_backoff; }
+
 // counts_microseconds reports whether the socket's timestamps do.
 static __always_inline bool counts_microseconds(struct tcp_sock *tp)
 {

@@ -1,0 +1,46 @@
+# Progress needs no agent
+
+2027-01-10
+
+Status: current
+
+Figures are emulated, by `tools/limits/run flows place`, unless they say otherwise. That has 40 hosts of 25 Mbps. Three cores overload it about as 32 do 160 hosts. Each is one run, on shared cores.
+
+## The problem
+
+On 160 hosts coflows stood still for 0.9 to 1.5 s. [The kernel's minimum](the-kernel-pays-a-minimum.md) was meant to prevent that. We had each agent print the kernel's state of every lane that stood still, and joined that with the audit's stalls.
+
+| why the minimum did not come | rule now |
+| --- | --- |
+| The connection was new, and its kernels had no keys. This was eight of the twelve longest stalls. | [The kernels pair by themselves.](../bugs/in-place/a-first-claim-waited-for-two-agents.md) |
+| It was off while an agent was absent or had no lease, while the receiver had no flow, and after a late ping. | It comes out of the loan if that has room, and else out of the floor's account. A host with no lease funds that. |
+| Only a review chose the lane, up to 100 ms and a late step after its bytes had come. | Idle lanes are eligible in advance, and the agent only takes that away. At the floor, all are. |
+| All minimums had 2% of a port, which is nine coflows here. A coflow with many senders could take it all. | They have 13%, and each kernel gives a coflow one turn in 150 ms. |
+| One refusal or lost signal was final, since TCP then backed off. | The kernel undoes that back-off, so the chosen lane tries every 200 ms. |
+
+## The options
+
+| | verdict |
+| --- | --- |
+| The sender's kernel alone lets a unit leave on every held connection. | A hot port here has hundreds, which at 5 KB a second each would take half of it. And TCP's timer would run for every lane that waits. |
+| The same for one lane of each coflow. | A coflow's senders can all choose one receiver, which then gets a unit from each in the same 100 ms. Only the receiver can keep `port_capacity`. Nor may a new connection's bytes leave before the server's kernel can hold the answer, so it would not have helped the worst stalls. |
+| The receiver gives one lane of each coflow a standing pass. | It saves two packets of a minimum's six. But all passes can be used at once, so the port must keep room for all, and a lost revocation leaks that. Choosing the lane needs the receiver's agent. |
+| **An ask and its answer, between the kernels.** | Built. It keeps no state that could leak, and repairs lost asks on the way. |
+| A minimum every 400 ms, to halve its cost. | TCP's timer runs for 200 ms, and then for 400 more. Any other period needs a segment held at the interface, which shrinks the congestion window each time. |
+| Pay only from the floor's funds. | The gate would have to keep their room from payload always, and would not hear whose bytes they were. The loan's margin is free. |
+
+## What each part gained
+
+| | longest stall, s | stalls over 0.45; 0.6; 1 s | small p50 / p99 | thousands of packets; messages |
+| --- | --- | --- | --- | --- |
+| before | 1.90; 1.95 | 148; 88; 25 | 133 / 1,920; 163 / 2,410 | 1,357; 178 and 1,377; 172 |
+| the new minimum | 3.36 | 173; 98; 31 | 165 / 2,150 | 1,336; 171 |
+| and introductions | 0.75 | 22; 4; 0 | 109 / 1,270 | 1,343; 162 |
+
+**A wrong guess.** We began with the minimum's room, and it gained nothing that shows by itself. New connections hid all else.
+
+## What still needs an agent
+
+- If a coflow's chosen lane runs dry, the next review chooses its heir. The others' TCPs have backed off by then.
+- The agents' probes remain for streams, crowded ports, readers that rest, and paths that drop signals.
+- A tenant with a cap gets no minimum from a host that has an agent and no lease, since the gate would not hear of it.
