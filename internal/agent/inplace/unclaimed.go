@@ -31,6 +31,10 @@ const (
 // A connection runs at the floor if the other host's agent has not taken it up after this long.
 const overdueAfter = 100 * time.Millisecond
 
+// promiseOverdueAfter is that for a promised claim. The kernels' minimum keeps it moving until then, and the floor would only
+// add to the work of two agents that are late already.
+const promiseOverdueAfter = time.Second
+
 // noTenant stands in for a default tenant that has been removed, or of which this agent has not heard. The registry never
 // reaches its number, so no agent takes it for revoked. It has the least weight, so as to take no tenant's share.
 var noTenant = wire.TenantEntry{Tenant: coflow.NoTenant, Weight: 0.001}
@@ -185,7 +189,11 @@ func (c *connection) followTenant() {
 
 func (cl *claim) isOverdue() bool {
 	s := cl.conn.service
-	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && (s.locked.Now() >= cl.beganAt+overdueAfter || s.wasBare(cl.Peer) || cl.isDeferred)
+	patience := overdueAfter
+	if cl.isOnlyPromised() {
+		patience = promiseOverdueAfter
+	}
+	return (cl.isUnclaimed() && !cl.isAnswered() || cl.isOnlyPromised()) && (s.locked.Now() >= cl.beganAt+patience || s.wasBare(cl.Peer) || cl.isDeferred)
 }
 
 // failedUnclaimed lets a connection go only if the other host will never take it up. Otherwise its sender tries again.

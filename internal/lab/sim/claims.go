@@ -93,9 +93,6 @@ func (m *machine) visit(s *socket) {
 	l, hasMoved := &m.links[s.peer], s.moved > s.movedAtVisit
 	s.visitAt, s.movedAtVisit = m.now+settledRest, s.moved
 	silence := m.core.Silence(m.local, s.peer)
-	if silence > heartbeat && s.acked == s.moved && s.written > s.moved {
-		m.prompt(s, ping)
-	}
 	switch absent := s.paired && !s.gone && (silence > pausedAfter || !l.stands()); {
 	case absent:
 		if s.floorFrom == 0 {

@@ -12,8 +12,9 @@ import (
 // This file follows signal.h, and the part of lane.h that sends signals.
 
 const (
-	pingPeriod = 100 * time.Millisecond
-	lateEpochs = 8
+	pingPeriod   = 100 * time.Millisecond
+	surelyAbsent = 500 * time.Millisecond
+	lateEpochs   = 8
 )
 
 type signalFlags uint8
@@ -70,7 +71,7 @@ func (m *machine) tell(s *socket, flags signalFlags) {
 	if s.pingedAt != 0 && m.local > s.pingedAt+pingPeriod {
 		s.inBand = false
 	}
-	if credit := s.limits[lane.Credit]; isQuiet && s.side == coflow.Egress && s.ready > credit && credit-s.moved < segment && m.isAtFloor(s) {
+	if credit := s.limits[lane.Credit]; isQuiet && s.side == coflow.Egress && s.ready > credit && credit-s.moved < segment && m.local > m.floorBegins(s)+surelyAbsent {
 		flags |= ping
 	}
 	if flags == 0 && !s.hasNews() {

@@ -61,7 +61,7 @@ func (p *progress) noteUnitProbe(now coflow.Time) { p.unitAt = cmp.Or(p.unitAt, 
 // reviewReader asks a reader that has had bytes whether it has read them, and takes it for resting if it does not
 // answer.
 func (pr *prober) reviewReader(now coflow.Time, in *Inbound) {
-	if in.reviewNaps(now) && in.linked() {
+	if in.reviewNaps(now) && in.linked() && (in.lane == nil || pr.sched.gate.UsesSlice(now, &in.gated)) {
 		pr.sched.reply(now, in, wire.Ack)
 	}
 	switch {

@@ -13,7 +13,8 @@
 
 #define PING_PERIOD (100 * MILLISECOND)
 #define PROMPT_PONG (PING_PERIOD / 2)
-#define MOST_DOUBLINGS 3 // The gap stays within the second for which a coflow may stand still.
+#define MOST_DOUBLINGS 3
+#define SURELY_ABSENT (500 * MILLISECOND) // An agent that is merely late is back by then, and the minimum has served meanwhile.
 
 static __always_inline __u64 ping_gap(struct lanes *l) { return (__u64)PING_PERIOD << (l->ping_doublings & MOST_DOUBLINGS); }
 
