@@ -152,7 +152,7 @@ func (pr *prober) probeIfStalled(now coflow.Time, c *hostCoflow) {
 		case in.probing || in.readTo < in.offset || in.awaitsUnit(now): // Its bytes are on their way to its reader.
 		case probeAll || idle:
 			pr.queueProbe(now, in)
-		case first == nil || in.probesBefore(first):
+		case first == nil || pr.probesBefore(now, in, first):
 			first = in
 		}
 	}
@@ -182,8 +182,11 @@ func (pr *prober) mayQueueAtSender(in *Inbound) bool {
 }
 
 // probesBefore reports whether a flow suits its coflow's first probe better than another. That is the one that has waited
-// longer, unless a round trip is so long that it matters.
-func (in *Inbound) probesBefore(other *Inbound) bool {
+// longer, unless a round trip is so long that it matters. A unit is so slow that a second try comes late, so it goes to a known reader.
+func (pr *prober) probesBefore(now coflow.Time, in, other *Inbound) bool {
+	if in.readerState != other.readerState && in.usesLane() && pr.sched.lanes.isCrowded(now, &in.flow) {
+		return in.readerState == reading
+	}
 	if ours, theirs := in.peer.RTT.Smoothed, other.peer.RTT.Smoothed; max(ours, theirs) > probeAllAfter {
 		return ours < theirs
 	}

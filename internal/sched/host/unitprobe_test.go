@@ -63,3 +63,15 @@ func TestASenderUsesAUnitThoughItsBacklogBeganAsAShortMessage(t *testing.T) {
 		t.Errorf("with %d bytes of a short message left, TCP may send %d", short, l.Limits[lane.Send])
 	}
 }
+
+func TestACrowdsFirstUnitGoesToAReaderThatIsKnownToRead(t *testing.T) {
+	s := newLaneNet(t, 2)
+	known, unknown := s.connect(large(1), 1, 0, 0), s.connect(large(1), 1, 0, 0)
+	known.Unit, unknown.Unit = 128, 128
+	s.carry(5*ms, 0)
+	known.in.readerState, known.in.movedAt, known.in.peer.crowdedUntil = reading, s.now, coflow.Never
+	pr := &s.hosts[0].Receiver.prober
+	if !pr.probesBefore(s.now, known.in, unknown.in) || pr.probesBefore(s.now, unknown.in, known.in) {
+		t.Error("it goes to the one that has waited longer, whose reader may rest")
+	}
+}
