@@ -78,7 +78,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-08 [Small fetches beside a giant on an unlisted port](decisions/beside-an-unlisted-giant.md)
 - 2027-01-08 [Probes of one unit of TCP's window](decisions/unit-probes.md)
 - 2027-01-09 [A grant counts until it is used or has expired](decisions/grants-count-until-they-expire.md)
-- 2027-01-09 [The kernel pays a minimum](decisions/the-kernel-pays-a-minimum.md)
+- 2027-01-09 [The kernel pays a minimum](decisions/the-kernel-pays-a-minimum.md): **superseded**
 - 2027-01-10 [Progress needs no agent](decisions/progress-needs-no-agent.md)
 - 2027-01-10 [A claim is a label, and its own host answers it](decisions/a-claim-is-a-label.md)
 - 2027-01-10 [The first claim between two hosts](decisions/the-first-claim-between-two-hosts.md)

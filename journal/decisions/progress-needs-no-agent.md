@@ -37,6 +37,20 @@ On 160 hosts coflows stood still for 0.9 to 1.5 s. [The kernel's minimum](the-ke
 | the new minimum | 3.36 | 173; 98; 31 | 165 / 2,150 | 1,336; 171 |
 | and introductions | 0.75 | 22; 4; 0 | 109 / 1,270 | 1,343; 162 |
 
+These have 72 hosts on six cores, which is over twice the load of 160 on 32. The pings include those of new connections.
+
+| | longest stall, s | stalls over 0.45; 0.6; 1 s | small p50 / p99 | thousands of pings and pongs; of all packets |
+| --- | --- | --- | --- | --- |
+| before | 4.35 | 526; 343; 144 | 151 / 2,940 | 160; 2,399 |
+| introductions | 2.37 | 232; 126; 38 | 142 / 1,900 | 164; 2,395 |
+| and the new minimum | 0.95 | 59; 13; 0 | 106 / 1,570 | 155; 2,394 |
+| and no pings for a peer that is merely late | 1.22 | 121; 42; 6 | 116 / 1,420 | 56; 2,318 |
+
+The last row has four changes. A waiting lane no longer pings a silent peer at each visit. A kernel at the floor pings only after half a second. A promised claim goes to the floor after a second, and not after 100 ms. A napping reader costs a message only while its tenant uses the slice.
+
+**A crowd's first unit.** One of the 100 moments of `TestACrowdInPlaceMovesWheneverItsPortIsCut` then stalled for 1.008 s, simulated. The minimum had no part in it. The coflow's first unit went to a reader that had never read, and was resting: 400 ms until that probe, 400 until all were probed, and 200 for TCP's timer.
+On a crowded port the first unit now goes to a reader that is known to read. One that begins to rest just then can still cost as much.
+
 **A wrong guess.** We began with the minimum's room, and it gained nothing that shows by itself. New connections hid all else.
 
 ## What still needs an agent

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Status: its room and its choice of a lane are superseded by [Progress needs no agent](progress-needs-no-agent.md)
+Status: superseded by [Progress needs no agent](progress-needs-no-agent.md)
 
 Figures are emulated, on ports of 80 Mbps and shared cores. Each is one run.
 
