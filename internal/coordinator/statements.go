@@ -132,6 +132,7 @@ func (t *term) saveUsage() {
 			for _, id := range hosts {
 				h, _ := r.Setup().Host(id)
 				isNews, opens := r.IsNews(now, unsaved[id])
+				unsaved[id] = r.Trim(unsaved[id])
 				if !isNews {
 					delete(unsaved, id)
 				}

@@ -78,6 +78,33 @@ func (r *Registry) IsNews(now coflow.Time, s Statement) (isNews, opens bool) {
 	return opens || len(accounts) > 0 && accounts[0].Sum() > last.Sum || r.accounts[s.Host].covered != DayOf(now), opens
 }
 
+// Trim returns a statement without the totals that the registry has already. It has the same effect now and later, since totals only rise.
+func (r *Registry) Trim(s Statement) Statement {
+	last := r.accounts[s.Host]
+	at := slices.IndexFunc(s.Accounts, func(a wire.Account) bool { return a.AccountName == last.name() })
+	if at < 0 {
+		return s
+	}
+	highest, told := sumsOf(last.totals), sumsOf(s.Accounts[at].Used)
+	s.Accounts = slices.Clone(s.Accounts)
+	s.Accounts[at].Used = slices.DeleteFunc(slices.Clone(s.Accounts[at].Used), func(u wire.Used) bool {
+		u.Bytes = 0
+		return told[u] <= highest[u]
+	})
+	return s
+}
+
+// sumsOf adds up each application's totals, of which it may have several once long names have been cut. The keys have no bytes.
+func sumsOf(totals []wire.Used) map[wire.Used]coflow.Bytes {
+	sums := make(map[wire.Used]coflow.Bytes, len(totals))
+	for _, u := range totals {
+		n := u.Bytes
+		u.Bytes = 0
+		sums[u] += n
+	}
+	return sums
+}
+
 // takeStatement reports whether the statement continues its host's chain.
 func (r *Registry) takeStatement(now coflow.Time, s Statement) bool {
 	accounts, continues := r.unpassed(s)

@@ -68,3 +68,27 @@ func TestARemovedTenantsLateBytesJoinItsRowsAndNotItsNamesakes(t *testing.T) {
 	apply(t, r, 0, Configure{Revision: r.setup.Revision, Tenants: []Tenant{{ID: 1, Name: "t0", Weight: 1}}})
 	tell(30, "t0 (former)")
 }
+
+func TestATrimmedStatementHasJustTheTotalsThatRise(t *testing.T) {
+	used := func(application string, n coflow.Bytes) wire.Used {
+		return wire.Used{Application: application, Bytes: n}
+	}
+	whole, trimmed := newBilledCluster(t), newBilledCluster(t)
+	for _, step := range []struct {
+		told []wire.Used
+		left int
+	}{
+		{[]wire.Used{used("still", 5), used("cut", 3), used("cut", 4)}, 3},
+		{[]wire.Used{used("still", 5), used("cut", 3), used("cut", 6), used("new", 1)}, 3},
+		{[]wire.Used{used("still", 5), used("cut", 3), used("cut", 6), used("new", 2)}, 1},
+		{[]wire.Used{used("still", 4)}, 0},
+	} {
+		told := firstAccount(0, 7, 0, step.told...)
+		short := trimmed.Trim(told)
+		apply(t, whole, 0, Statements{told})
+		apply(t, trimmed, 0, Statements{short})
+		if left := short.Accounts[0].Used; len(left) != step.left || !slices.Equal(whole.Snapshot().Encode(), trimmed.Snapshot().Encode()) {
+			t.Errorf("%v was trimmed to %v, which gives %v for %v", step.told, left, trimmed.ledger.all(), whole.ledger.all())
+		}
+	}
+}

@@ -118,7 +118,7 @@ func (s *story) hear(m *machine, b wire.Balance) {
 
 func (s *story) take(told registry.Statement) {
 	if isNews, _ := s.log.IsNews(s.now, told); !told.IsZero() && (isNews || s.dice.IntN(2) == 0) {
-		s.apply(registry.Statements{told})
+		s.apply(registry.Statements{s.log.Trim(told)})
 	}
 }
 
