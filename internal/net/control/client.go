@@ -29,9 +29,9 @@ const (
 	dialTimeout = time.Second // After this long, a fresh attempt is quicker than the kernel's next SYN.
 	maxPages    = 1 << 16     // in one update of the directory
 
-	// Agents send TCP keep-alives often. A member that lost power never closed its connections, and may lead soon after
-	// it is back.
-	agentKeepAlive = time.Second
+	// A member that lost power never closed its connections, and may lead soon after it is back. The agent's own keep-alives
+	// find that out, so TCP's come only if those are late.
+	agentKeepAlive = 2 * reach.KeepAlive
 	agentTimeout   = 4 * time.Second
 )
 

@@ -27,12 +27,6 @@ const (
 	maxRoundGap      = 4 * time.Millisecond
 	roundBurst       = 200
 
-	// ackHoldAfter is the time since an agent's last lease from which its next report is likely to be answered.
-	ackHoldAfter = 340 * time.Millisecond
-
-	// ackPairWithin is under the 40 ms after which the kernel sends an acknowledgement anyway.
-	ackPairWithin = 30 * time.Millisecond
-
 	retryWrite = 5 * time.Millisecond
 )
 
@@ -49,8 +43,7 @@ type agentConn struct {
 
 	heardAt   atomic.Int64 // a coflow.Time, or 0
 	leasedAt  atomic.Int64 // when the agent's last lease was queued
-	ackHeldAt coflow.Time  // when the reader last left a message for a lease to acknowledge
-	ackedAt   coflow.Time  // when it acknowledged the last message, or 0 if it did not
+	ackHeldAt coflow.Time  // See heldAcks.
 	outbox    outbox
 	bridge    bridge
 	due       atomic.Bool                // The agent is on one of the writer's lists.
@@ -80,6 +73,7 @@ type shard struct {
 
 	// Only the shard's reader uses the remaining fields.
 	reports   batch
+	acks      heldAcks
 	keepAlive wire.Lease // scratch
 	relayed   bool       // A report of this round waits in the uplink.
 }
@@ -129,6 +123,7 @@ func (sh *shard) watch(a *agentConn) (err error) {
 }
 
 func (sh *shard) drop(a *agentConn) {
+	a.ackHeldAt = 0 // Its descriptor may become another's.
 	sh.server.forget(a)
 	sh.server.connections.Add(-1)
 	if uplink := sh.server.uplink.Load(); uplink != nil && !sh.server.Connected(a.host) {
@@ -169,31 +164,15 @@ func (sh *shard) read() {
 				}
 				sh.drop(a)
 			} else {
-				a.acknowledge(now)
+				sh.acks.hold(now, a)
 			}
 		}
 		sh.reports.deliver()
+		sh.acks.release(now)
 		if uplink := sh.server.uplink.Load(); uplink != nil && sh.relayed {
 			uplink.flush()
 		}
 		sh.relayed = false
-	}
-}
-
-// acknowledge has TCP acknowledge what was just read, unless a lease is about to carry the acknowledgement for nothing.
-// An agent that reports in quick succession gets one for every two reports.
-// Leaving every acknowledgement to the kernel's timer would seldom save a packet, and could stall an agent that sends
-// much.
-func (a *agentConn) acknowledge(now coflow.Time) {
-	leasedAt := coflow.Time(a.leasedAt.Load())
-	switch {
-	case now-leasedAt >= ackHoldAfter && a.ackHeldAt <= leasedAt:
-		a.ackHeldAt, a.ackedAt = now, 0
-	case a.ackedAt != 0 && now-a.ackedAt < ackPairWithin:
-		a.ackedAt = 0
-	default:
-		a.ackedAt = now
-		a.socket.acknowledge()
 	}
 }
 

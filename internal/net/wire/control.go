@@ -22,6 +22,7 @@ type Report struct {
 	Draining    bool        // the agent has heard that its host is drained, refuses new flows, and expects none of an earlier agent
 	Prompt      bool        // flows wait for a lease that answers this report
 	Crowded     bool        // the host is over its MarkBudget, and may be withholding watermarks
+	Behind      bool        // the agent is short of processor time, so news that can wait should only answer its reports
 
 	// LeaseAge is how long before SentAt the agent took Lease, or 0. It dates the report on the leader's clock.
 	LeaseAge time.Duration
@@ -220,6 +221,9 @@ const SenderCountHeartbeats = 3
 // SlowRowHeartbeats is the same for a coflow's row on a host, while its counts there have grown too little to change its rank.
 // Its watermarks and sums do not wait for the row.
 const SlowRowHeartbeats = 2 * SenderCountHeartbeats
+
+// PacedGap is the gap that the leader of 500 hosts asks for. From there on, no report is made merely to spare a job a round trip.
+const PacedGap = 167 * time.Millisecond
 
 // MaxReportGap keeps a heartbeat and a round of checkpoints well within the second that a failover may roll back.
 const MaxReportGap = 400 * time.Millisecond

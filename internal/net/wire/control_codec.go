@@ -58,6 +58,7 @@ func (r *Report) walk(f *fields) {
 	rows(f, 99, &r.Waits, (*Wait).pack, (*Wait).unpack)
 	boolean(f, 110, &r.EmptyDisk)
 	list(f, 111, &r.FarEnds, (*FarEnd).walk)
+	boolean(f, 120, &r.Behind)
 }
 
 func (e *FarEnd) walk(f *fields) {

@@ -158,9 +158,19 @@ func (cs *Coflows) noteRankChanged(now coflow.Time, c *hostCoflow) {
 	case demoted && c.ticket.Width == 0 && !c.widthFlagged:
 		c.widthFlagged = true
 		cs.timer.ReportUrgently(now)
-	case demoted && contended, now-c.since >= Heartbeat, cs.terms.Rules().IsCentral():
-		cs.timer.ReportChange(now)
+	case cs.terms.Rules().IsCentral():
+		cs.timer.ReportChange(now, 0)
+	case demoted && contended, now-c.since >= Heartbeat:
+		cs.timer.ReportChange(now, c.ageForPace(now))
 	}
+}
+
+// ageForPace is 0 for a coflow that crosses a rack's uplink, which only the leader can divide, and only by current reports.
+func (c *hostCoflow) ageForPace(now coflow.Time) time.Duration {
+	if c.ports[coflow.Egress].Crossed+c.ports[coflow.Ingress].Crossed > 0 {
+		return 0
+	}
+	return now - c.since
 }
 
 // watchedAfter is how long a coflow stands still before its flows ask whether their peers live.

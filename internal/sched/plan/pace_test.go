@@ -110,8 +110,9 @@ func TestNewsOfTheOrderKeepsToTheClustersGap(t *testing.T) {
 		stated       uint32
 		age, want    time.Duration // want is 0 for no lease of its own
 	}{
-		"a small cluster":             {hosts: 100, width: 2, age: time.Second, want: updateGap},
-		"a large cluster":             {hosts: 1000, width: 2, age: time.Second, want: 300 * ms},
+		"a small cluster":             {hosts: 40, width: 2, age: time.Second, want: updateGap},
+		"a middling cluster":          {hosts: 250, width: 2, age: time.Second, want: 83 * ms},
+		"a large cluster":             {hosts: 1000, width: 2, age: time.Second, want: 334 * ms},
 		"a huge cluster":              {hosts: 5000, width: 2, age: time.Second, want: wire.MaxReportGap},
 		"a young coflow":              {hosts: 100, width: 2},
 		"a young giant":               {hosts: 5000, width: 100, want: updateGap},
@@ -136,6 +137,48 @@ func TestNewsOfTheOrderKeepsToTheClustersGap(t *testing.T) {
 		}
 		if got < c.want || got > c.want+Period {
 			t.Errorf("%s: another host heard of the demotion after %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestNewsOfAYoungCoflowGoesOnlyAsAnAnswerAmongManyHosts(t *testing.T) {
+	f := newFleet(100, coflow.Default)
+	f.Admit(f.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
+	f.Admit(f.now, Admission{Ticket: coflow.Ticket{Coflow: 2, Weight: 1}})
+	contended := receiving(0, 1)
+	contended.Coflows = append(contended.Coflows, wire.HostCoflow{Coflow: 2, Ports: contended.Coflows[0].Ports})
+	f.report(1, contended)
+	f.pass(Period)
+	f.report(0, receiving(100*coflow.MB, 1))
+	f.pass(2 * updateGap)
+	if len(f.leases) > 0 {
+		t.Fatalf("%v went unasked", f.leases)
+	}
+	for range 2 {
+		f.report(1, wire.Report{})
+		f.pass(2 * updateGap)
+		if told := f.leases[1]; len(told) != 1 || told[0].Coflows[0].Queue == 0 {
+			t.Fatalf("the answers were %v", told)
+		}
+	}
+}
+
+func TestAnAgentThatIsBehindHearsOfTheOrderOnlyInAnswers(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		f := newFleet(2, coflow.Default)
+		f.Admit(f.now-time.Second, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}})
+		first := receiving(0, 1)
+		first.Behind = behind
+		f.report(1, first)
+		f.report(0, receiving(100*coflow.MB, 1))
+		f.pass(4 * updateGap)
+		if unasked := len(f.leases[1]) > 0; unasked == behind {
+			t.Errorf("a host that is behind (%v) has got %v unasked", behind, f.leases[1])
+		}
+		f.report(1, wire.Report{Behind: behind})
+		f.pass(Period)
+		if told := f.leases[1]; len(told) != 1 || told[0].Coflows[0].Queue == 0 {
+			t.Errorf("a host that is behind (%v) has got %v in all", behind, told)
 		}
 	}
 }

@@ -179,7 +179,7 @@ func (p *Planner) configureHosts(now coflow.Time, cluster Cluster) {
 	for id, capacity := range cluster.Hosts {
 		h := p.hosts[id]
 		if h == nil {
-			h = &host{id: id, heardAt: now, toldAt: now, due: coflow.Never}
+			h = &host{id: id, heardAt: now, toldAt: now, due: coflow.Never, newsDue: coflow.Never}
 			p.hosts[id] = h
 			p.sortedHosts = append(p.sortedHosts, h)
 		}

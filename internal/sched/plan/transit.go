@@ -34,7 +34,7 @@ func (h *host) noteTransit(now coflow.Time) {
 
 // ReportDelay is for how long the typical host's last report has queued. It is 0 in a cluster that is too small to fill a network.
 func (p *Planner) ReportDelay(now coflow.Time) time.Duration {
-	if len(p.sortedHosts) <= freeHosts {
+	if len(p.sortedHosts) <= fewHosts {
 		return 0
 	}
 	delays := make([]time.Duration, 0, transitSample)

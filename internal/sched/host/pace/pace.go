@@ -13,6 +13,10 @@ const (
 	Heartbeat = wire.Heartbeat
 	// Gap is the least time between reports of changes. A gate demotes by itself meanwhile.
 	Gap = 20 * time.Millisecond
+	// Where reports are dear, a coflow's change waits for one part in agePart of its age. An older one's place moves more slowly.
+	agePart = 2
+	// An agent leaves restPerLateness times as long between reports of changes as its reports are overdue on average.
+	restPerLateness = 8
 	// drainedPart bounds what Drained adds to a coflow's completion time, to one part in so many.
 	drainedPart = 16
 	// Reports of successes are successGap apart, or in a large cluster one part in successPart of the gap between others.
@@ -24,6 +28,7 @@ const (
 // A Pace says when a host reports.
 type Pace struct {
 	gap, backoff          time.Duration // as the last lease asked
+	overdue               time.Duration // See NoteOverdue.
 	reportedAt, countedAt coflow.Time
 	rounds                coflow.ID // how many reports have carried counts
 }
@@ -34,13 +39,26 @@ func (p *Pace) Hear(l *wire.Lease) {
 	p.backoff = min(l.Backoff, wire.MaxReportGap)
 }
 
-// IsPaced reports whether the cluster is so large, or its leader so busy, that changes must wait for longer than Gap.
-func (p *Pace) IsPaced() bool { return p.gap > Gap }
+// NoteOverdue takes how long after it was due a report is made. An agent that is behind has better uses for its processor.
+// One stall must not count for that, since a crowded port's order suffers from late news.
+func (p *Pace) NoteOverdue(by time.Duration) {
+	p.overdue += (min(max(by, 0), Heartbeat/restPerLateness) - p.overdue) / 16
+}
 
-// Change returns when to report something that the leader's order depends on. A moment's wait gathers the changes that
-// come together.
-func (p *Pace) Change(now coflow.Time) coflow.Time {
-	return max(now+Gap/4, p.reportedAt+max(Gap, p.gap))
+// IsPaced reports whether the cluster is so large, or its leader so busy, that it can afford only what is needed.
+func (p *Pace) IsPaced() bool { return p.gap > wire.PacedGap || p.backoff > Gap }
+
+// IsBehind reports whether the agent is so late that a report would not save a job the time that it takes from others.
+func (p *Pace) IsBehind() bool { return p.overdue*restPerLateness > 2*Gap }
+
+// Change returns when to report something that the leader's order depends on, of a coflow of some age. A moment's wait gathers
+// the changes that come together.
+func (p *Pace) Change(now coflow.Time, age time.Duration) coflow.Time {
+	gap := max(Gap, p.gap, p.overdue*restPerLateness)
+	if gap > Gap && age >= Heartbeat {
+		gap = max(gap, age/agePart)
+	}
+	return max(now+Gap/4, p.reportedAt+gap)
 }
 
 // Urgent returns when to report something that a job may be waiting for. Only an overloaded leader holds that up.

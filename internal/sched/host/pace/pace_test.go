@@ -56,7 +56,7 @@ func TestOnlyOverloadHoldsUpAnUrgentReport(t *testing.T) {
 		now := time.Second
 		pace.Hear(&wire.Lease{ReportGap: c.gap, Backoff: c.backoff})
 		_, beat := pace.Report(now, 0)
-		got := [...]time.Duration{pace.Change(now) - now, pace.Urgent(now) - now, beat - now}
+		got := [...]time.Duration{pace.Change(now, 0) - now, pace.Urgent(now) - now, beat - now}
 		if want := [...]time.Duration{c.change, c.urgent, c.beat}; got != want {
 			t.Errorf("with a gap of %v and a backoff of %v, a change, a completion and a heartbeat wait %v, want %v", c.gap, c.backoff, got, want)
 		}
@@ -75,5 +75,48 @@ func TestOnlyAnOldCoflowInALargeClusterWaitsToReportItsLastFlow(t *testing.T) {
 		if got := pace.Drained(time.Hour, c.age) - time.Hour; got != c.want {
 			t.Errorf("with a gap of %v, a coflow of %v waits %v, want %v", c.gap, c.age, got, c.want)
 		}
+	}
+}
+
+func TestAnOldCoflowsChangeWaitsForAPartOfItsAgeUnlessTheClusterIsSmall(t *testing.T) {
+	for _, c := range []struct{ gap, age, want time.Duration }{
+		{Gap, time.Minute, Gap}, {2 * Gap, Heartbeat - 1, 2 * Gap}, {2 * Gap, Heartbeat, Heartbeat / 2},
+	} {
+		var pace Pace
+		pace.Hear(&wire.Lease{ReportGap: c.gap})
+		pace.Report(time.Hour, 0)
+		if got := pace.Change(time.Hour, c.age) - time.Hour; got != c.want {
+			t.Errorf("with a gap of %v, that of a coflow of %v waits %v, want %v", c.gap, c.age, got, c.want)
+		}
+	}
+}
+
+func TestAnAgentThatIsBehindReportsFewerChangesAndAllElse(t *testing.T) {
+	const ms = time.Millisecond
+	now := time.Hour
+	timer := NewTimer(now)
+	reportChanges := func(overdue time.Duration) (gap time.Duration) {
+		for range 400 {
+			now = timer.Due() + overdue
+			timer.Begin(now, 0)
+			timer.ReportChange(now, 0)
+		}
+		if timer.Due() > now+Heartbeat || timer.Urgent(now) != now {
+			t.Errorf("%v behind, a heartbeat waits %v, and an urgent report %v", overdue, timer.Due()-now, timer.Urgent(now)-now)
+		}
+		return (timer.Change(now, 0) - now).Round(ms)
+	}
+	for _, c := range []struct {
+		overdue, want time.Duration
+		isBehind      bool
+	}{{0, Gap, false}, {2 * ms, Gap, false}, {10 * ms, 80 * ms, true}, {time.Second, Heartbeat, true}, {0, Gap, false}} {
+		if got := reportChanges(c.overdue); got != c.want || timer.IsBehind() != c.isBehind {
+			t.Errorf("%v behind, changes wait %v, want %v; it counts as behind: %v", c.overdue, got, c.want, timer.IsBehind())
+		}
+	}
+	now = timer.Due() + time.Second
+	timer.Begin(now, 0)
+	if timer.Change(now, 0) != now+Gap {
+		t.Error("one stall has put it behind")
 	}
 }
