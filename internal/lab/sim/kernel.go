@@ -208,23 +208,30 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 
 // goal returns between which offsets a lane wants a limit raised.
 func (m *machine) goal(s *socket, stage lane.Stage) (from, to coflow.Bytes) {
-	from, to = max(s.limits[stage], s.moved), s.ready+s.terms.Standing
-	isFavoured := from < s.terms.Favour.To
-	switch inHand := s.limits[lane.Credit] - s.moved; {
-	case stage != lane.Ask:
-		to = min(to, s.limits[stage-1])
-	case s.terms.Urgent, isFavoured:
-		to = min(to, s.moved+s.terms.Window)
-	default:
-		to = min(to, s.moved+s.terms.Window, s.moved+max(inHand, 0)+max(m.kernel.budgets[stage].Frame[0], segment))
+	from = max(s.limits[stage], s.moved)
+	if stage == lane.Ask {
+		to = m.askGoal(s, from)
+	} else {
+		to = min(s.ready+s.terms.Standing, s.limits[stage-1])
 	}
-	if stage == lane.Ask && !isWorthASignal(to-from, from-s.moved) {
-		return from, from
-	}
-	if isFavoured {
+	if from < s.terms.Favour.To {
 		to = min(to, max(s.terms.Favour.To, from+segment))
 	}
 	return from, to
+}
+
+func (m *machine) askGoal(s *socket, from coflow.Bytes) coflow.Bytes {
+	window, frame := s.terms.Window, m.kernel.budgets[lane.Ask].Frame[0]
+	isSmall := s.terms.Urgent || from < s.terms.Favour.To
+	if !isSmall {
+		window = min(window, max(s.limits[lane.Credit]-s.moved, 0)+max(frame, segment))
+	}
+	to := min(s.ready+s.terms.Standing, s.moved+window)
+	isScrap := !isSmall && from-s.moved >= segment && to < s.ready && to-from < s.terms.LeastAsk
+	if isScrap || !isWorthASignal(to-from, from-s.moved) {
+		return from
+	}
+	return to
 }
 
 func (m *machine) raiseFromBudget(s *socket, stage lane.Stage, to, n coflow.Bytes) {

@@ -59,6 +59,14 @@ func (g *Gate) Align(f *Flow, granted, segment coflow.Bytes) {
 	}
 }
 
+// LeastAsk is a lane.Terms.LeastAsk. A congested path's window is too short to wait until most of a frame is free in it.
+func (g *Gate) LeastAsk(f *Flow) coflow.Bytes {
+	if f.OnCongestedPath() || f.IsBottlenecked() {
+		return 0
+	}
+	return g.Frame(f) * 3 / 4
+}
+
 // Spent charges a flow n bytes that the kernel has granted. That has taken their tokens itself, and SpentAt books them for the port.
 func (g *Gate) Spent(now coflow.Time, f *Flow, n coflow.Bytes) { g.account(now, f, n) }
 

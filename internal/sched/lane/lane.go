@@ -113,6 +113,8 @@ type Terms struct {
 	// whose lane has no flow agrees to that too, so one that has says either Minimum or RefusesMinimum.
 	Minimum, RefusesMinimum bool
 	Window                  coflow.Bytes // A sender asks for no more than this beyond what has moved.
+	// While it has a segment to send, a large coflow asks for at least LeastAsk at a time, or for all that is ready.
+	LeastAsk coflow.Bytes
 	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
 	Standing coflow.Bytes
 	Busiest  coflow.Bytes // as in wire.Message

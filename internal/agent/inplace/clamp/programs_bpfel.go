@@ -506,7 +506,7 @@ type bpfTerms struct {
 	Dscp       uint32
 	Favour     bpfRank
 	FavouredTo uint32
-	Unused     uint32
+	LeastAsk   uint32
 }
 
 type bpfTuple struct {
