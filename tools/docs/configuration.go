@@ -60,7 +60,7 @@ var meanings = map[string]string{
 	"in_place.interfaces":      "The network interfaces on which to do so, such as `['eth0']`. The feature is off while the list is empty.",
 	"in_place.pins":            "The directory on a BPF file system that keeps the kernel's programs. It is `" + config.DefaultPins + "` if unset.",
 	"in_place.probe_port":      fmt.Sprintf("The TCP port to which `doctor` connects from other hosts. It is %d if unset.", config.DefaultProbePort),
-	"in_place.clocked_flows":   "While no more than so many flows wait on the host, [the kernel's clock](../in-place.md#the-kernels-clock) serves them, and the agent sleeps. It serves none if this is unset.",
+	"in_place.clocked_flows":   "It has no effect, and may be deleted.",
 	"in_place.pods":            "A pattern for the files of [pods' network namespaces](../in-place.md#pods), such as `/run/netns/*`. Pods are left alone if it is unset.",
 	"in_place.pod_tenant":      "What names the tenant of a pod's unclaimed connections: `namespace`, `service-account` or `label:KEY`. If it is unset, their Unix user does.",
 	"in_place.pod_tenants":     "The tenant for each such name that is not a tenant's own. A service account is written `NAMESPACE/ACCOUNT`.",

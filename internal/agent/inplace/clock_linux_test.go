@@ -1,10 +1,7 @@
 package inplace_test
 
 import (
-	"fmt"
-	"net/netip"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,65 +11,15 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/lab/cluster"
 	"github.com/shufflefair/shufflefair/internal/lab/fault"
-	"github.com/shufflefair/shufflefair/internal/lab/netns"
-	"github.com/shufflefair/shufflefair/internal/ops/config"
 )
 
-// awaitMovingWhileStopped stops all agents again and again, too briefly for the floor to begin. It returns once all streams have
-// moved 10 ms of a port in the middle of one stop, when what their agents had granted was long used up.
-func (b *testbed) awaitMovingWhileStopped(streams ...*stream) {
-	b.Helper()
-	signalAll := func(s syscall.Signal) {
-		for host := range b.servers {
-			b.check(syscall.Kill(b.AgentPID(host), s))
-		}
-	}
-	for b.ctx.Err() == nil {
-		began := time.Now()
-		signalAll(syscall.SIGSTOP)
-		moved := make([]coflow.Bytes, len(streams))
-		for _, look := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
-			time.Sleep(look)
-			for i, s := range streams {
-				moved[i] = coflow.Bytes(s.received.Load()) - moved[i]
-			}
-		}
-		wasBrief := time.Since(began) < 75*time.Millisecond
-		signalAll(syscall.SIGCONT)
-		b.Logf("%v moved in 40 ms of a stop", moved)
-		time.Sleep(time.Second / 4)
-		if wasBrief && slices.Min(moved) >= capacity.Over(10*time.Millisecond) {
-			return
-		}
-	}
-	b.Fatal("a connection stood still whenever its agents did")
-}
-
-func newClockedTestbed(t *testing.T) *testbed {
-	return newTestbed(t, cluster.Options{Hosts: 2, Edit: func(c *config.Cluster) { c.InPlace.ClockedFlows = 32 }})
-}
-
-// The links are faster than the ports, so every byte is acknowledged before its port opens again, and no packet passes then.
-// The two connections are of one coflow and take turns, so the clock's packet must change its version of IP.
-func TestConnectionsGoOnWhileTheirAgentsStandStill(t *testing.T) {
-	b := newClockedTestbed(t)
-	for host := range 2 {
-		b.run(host, "ip", "address", "add", fmt.Sprintf("fd00::%d/64", host+1), "dev", netns.Interface, "nodad")
-	}
-	cf := b.register()
-	var streams []*stream
-	for _, server := range []netip.Addr{b.network.Addr(1), netip.MustParseAddr("fd00::2")} {
-		p := b.claim(b.dial(0, 1, netip.AddrPortFrom(server, serverPort), b.servers[1]), cf)
-		streams = append(streams, flood(p.client, p.server))
-	}
-	b.awaitMovingWhileStopped(streams...)
-	b.finish(streams...)
-}
-
-var clockInterface = regexp.MustCompile(`sft[io]ck[0-9a-f]+`)
+var (
+	clockInterface = regexp.MustCompile(`sft[io]ck[0-9a-f]+`)
+	clockBucket    = regexp.MustCompile(`tbf 1: dev sft[io]ck`)
+)
 
 func TestAClockThatWasTakenApartIsMended(t *testing.T) {
-	b := newClockedTestbed(t)
+	b := newTestbed(t, cluster.Options{Hosts: 2})
 	p := b.claim(b.connect(0, 1), b.register())
 	s := flood(p.client, p.server)
 	b.await(100*coflow.KB, s)
@@ -82,7 +29,14 @@ func TestAClockThatWasTakenApartIsMended(t *testing.T) {
 			b.run(1, "tc", "qdisc", "delete", "dev", name, "root")
 		}
 	}
-	b.awaitMovingWhileStopped(s)
+	isWhole := func(host int) bool { return len(clockBucket.FindAllString(b.run(host, "tc", "qdisc"), -1)) == 2 }
+	for !isWhole(0) || !isWhole(1) { // A bucket is missed only once the clock has run, which it does at the floor.
+		b.check(b.ctx.Err())
+		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+			b.check(syscall.Kill(b.AgentPID(1), signal))
+			time.Sleep(time.Second / 2)
+		}
+	}
 	b.finish(s)
 
 	b.inject(fault.KillAgent, 0)

@@ -275,6 +275,6 @@ func (s *Service) warn(what string, connection clamp.Tuple, why error) {
 func (s *Service) mendClock() {
 	err := s.kernel.MendClock()
 	if lacked := s.lacksClock.Swap(err != nil); err != nil && !lacked {
-		s.log.Warn("the kernel has no clock, so the agent must wake for every grant, and its ports stand still while it is late", "error", err)
+		s.log.Warn("the kernel has no clock, so new connections get only half of the floor while the agent is down", "error", err)
 	}
 }

@@ -60,7 +60,6 @@ func (t *tenure) Look() lane.State {
 	s.Spent, s.Returned = c.Account(t.side)
 	c.service.stats.KernelGranted += s.Spent
 	if !l.gone {
-		s.Unclocked = c.Pod != nil
 		s.Ready = s.Moved + coflow.Bytes(l.Ready.Since(seq))
 		for stage, limit := range l.Limits {
 			s.Limits[stage] = s.Moved + coflow.Bytes(limit.Since(seq))

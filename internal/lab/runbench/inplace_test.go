@@ -58,7 +58,7 @@ func TestBytesThatTCPSendsBeyondAPortAreSeen(t *testing.T) {
 	}
 }
 
-// The kernels fill the ports during each stop, and the agents must book that at its dates before they grant any more.
+// The kernels spend their loans during each stop, and the agents must book that at its dates before they grant any more.
 func TestFullPortsKeepToTheirCapacityAcrossStopsOfTheirAgents(t *testing.T) {
 	testenv.Long(t)
 	if !inNamespace(t) {
@@ -71,7 +71,6 @@ func TestFullPortsKeepToTheirCapacityAcrossStopsOfTheirAgents(t *testing.T) {
 		w.Coflows[0].Flows[i].Bytes, w.Coflows[0].Flows[i].Produce = w.Link.Over(length), 0
 	}
 	bed := inPlaceBed(t, w)
-	bed.clockedFlows = 32
 	for i := range 15 {
 		stop := fault.Fault{Kind: fault.PauseAgent, Target: i % w.Hosts, Start: time.Duration(4+i) * length / 20}
 		stop.Length = time.Duration(5+6*i) * time.Millisecond

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -318,7 +317,7 @@ func (m *machine) endClaim(s *socket) {
 // restoreClaims has a new agent take over the kernel's sockets.
 func (m *machine) restoreClaims() {
 	m.kernel.Lend(0, 0, &[lane.Stages]lane.Budget{})
-	m.core.Kernel.Use(&m.kernel, cmp.Or(m.clockedFlows, lane.DefaultClocked))
+	m.core.Kernel.Use(&m.kernel)
 	m.core.Learn(m.local, m.kernel.setup)
 	m.renewHeartbeat()
 	for _, s := range m.kernel.sockets {

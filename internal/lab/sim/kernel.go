@@ -38,14 +38,11 @@ type kernel struct {
 	minimums       [2]minimumTurns
 
 	passed [2]tally // by side
-	clock
 }
 
 // A budget is what has been lent for one stage, and what has become of it since.
 type budget struct {
 	lane.Budget
-	lentAt        coflow.Time
-	firstIsUrgent bool
 	spent, passed coflow.Bytes
 	takenUpTo     [2]coflow.Time
 }
@@ -60,16 +57,14 @@ func (k *kernel) Taken(side coflow.Side) (by [2]time.Duration) {
 // Withdraw has nothing to do, since a step takes no time here.
 func (*kernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return 0 }
 
-func (k *kernel) Lend(now, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
+func (k *kernel) Lend(_, until coflow.Time, budgets *[lane.Stages]lane.Budget) {
 	for stage := range budgets {
-		k.budgets[stage] = budget{Budget: budgets[stage], lentAt: now, takenUpTo: budgets[stage].FreeAt}
+		k.budgets[stage] = budget{Budget: budgets[stage], takenUpTo: budgets[stage].FreeAt}
 	}
 	k.lendsUntil = until
 }
 
 func (k *kernel) Passed(side coflow.Side) lane.Tally { return &k.passed[side] }
-func (k *kernel) FloorBegins() coflow.Time           { return k.expires }
-func (k *kernel) HasClock() bool                     { return true }
 
 // A tally implements lane.Tally.
 type tally struct {
@@ -140,7 +135,7 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 	room := b.Window[urgency] - (b.spent - b.passed)
 	n = min(n, room+frame)
 	if stage != lane.Ask {
-		n = min(n, b.tokens(urgent, frame, b.lagged(now)))
+		n = min(n, b.tokens(urgent, frame, now))
 	}
 	if s.terms.Capped || !b.hasTurn(s, rank, now) || room < 0 || n <= 0 {
 		return 0
@@ -149,8 +144,7 @@ func (b *budget) spend(s *socket, stage lane.Stage, n coflow.Bytes, now coflow.T
 }
 
 func (b *budget) grant(s *socket, stage lane.Stage, urgency int, n coflow.Bytes, now coflow.Time) coflow.Bytes {
-	now = b.lagged(now)
-	if b.spent+n > b.RoomIn(int(now/lane.Tick-b.lentAt/lane.Tick), urgency) {
+	if b.spent+n > b.Room[urgency] {
 		return 0
 	}
 	b.spent += n
@@ -195,12 +189,6 @@ func (m *machine) serve(s *socket, stage lane.Stage) {
 	}
 	rank, _ := s.rankAt(stage)
 	isFirst, canWait := outranks(rank, b.Bar), !s.terms.Urgent && b.Due < m.local+soon
-	if isFirst && m.local >= b.ClockFrom {
-		b.Bar, b.First = rank, s.flow
-	}
-	if b.Lag == 0 {
-		isFirst = s.terms.Attended
-	}
 	if isFirst && !canWait {
 		m.wakeAgent(s)
 	}
@@ -238,7 +226,6 @@ func (m *machine) raiseFromBudget(s *socket, stage lane.Stage, to, n coflow.Byte
 	if stage != lane.Ask {
 		s.grants = append(s.grants, lane.Dated{At: m.local, Bytes: n})
 	}
-	s.servedAt[stage] = m.local
 	m.raise(s, stage, to)
 }
 
@@ -258,7 +245,6 @@ func (m *machine) pump(s *socket, flags signalFlags) {
 	}
 	m.markChanged(s)
 	m.tell(s, flags)
-	m.enlist(s)
 }
 
 func (m *machine) markChanged(s *socket) {

@@ -76,9 +76,7 @@ type slot struct {
 	paired, inBand   bool
 	changed          bool
 
-	grants   []lane.Dated // of what it has spent
-	servedAt [lane.Stages]coflow.Time
-	isListed bool
+	grants []lane.Dated // of what it has spent
 
 	floorFrom, aloneUntil coflow.Time
 	floor                 floorLane

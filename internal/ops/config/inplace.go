@@ -33,9 +33,7 @@ type InPlace struct {
 	Pins       string   `toml:"pins,omitempty"`       // a directory on a BPF file system
 	ProbePort  uint16   `toml:"probe_port,omitempty"` // where `shufflefair doctor` on other hosts connects
 
-	// ClockedFlows lets the agent sleep, or be late, while no more than so many flows wait on its host. That took an agent from 0.19
-	// cores to 0.07 on `peak`, and from 0.73 to 0.35 on four hosts of 25 Gbps. It is off because with 256, `crowded` on 16 hosts had up
-	// to twice the mean. Turn it on, with about 32, where few shuffles meet on a host. See journal/decisions/a-late-agents-kernel.md.
+	// ClockedFlows has no effect. Files of 0.4.0 may have it, and must still load. See journal/decisions/the-clock-ranks-no-more.md.
 	ClockedFlows int `toml:"clocked_flows,omitempty"`
 
 	// Pods is a pattern for the files of network namespaces, such as "/run/netns/*". Their connections are scheduled like the

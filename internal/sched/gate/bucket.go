@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
 // A bucket is the token bucket that paces a port, kept as the time at which the port has carried all that was granted.
@@ -84,19 +83,6 @@ func (w *windows) room(now coflow.Time, held coflow.Bytes, limit coflow.Rate) co
 	return limit.Over(window) - max(w.credit.total, w.payload.total+held+min(w.overhead.total, limit.Over(w.maxOverhead)))
 }
 
-// growth appends by how much room will have grown at the start of each lane.Tick up to some time, beginning with the present one.
-// It follows a call of room. Whatever is granted meanwhile stays in both windows for all that time, as credit or as payload.
-// So a kernel keeps to the limit exactly if it counts all of its grants against that room.
-func (w *windows) growth(more []coflow.Bytes, now, until coflow.Time, held coflow.Bytes, limit coflow.Rate) []coflow.Bytes {
-	credit, payload := w.credit.ahead(), w.payload.ahead()
-	payload.total += held + min(w.overhead.total, limit.Over(w.maxOverhead))
-	full := max(credit.total, payload.total)
-	for at := now.Truncate(lane.Tick); at <= until; at += lane.Tick {
-		more = append(more, full-max(credit.totalAt(at), payload.totalAt(at)))
-	}
-	return more
-}
-
 // A slidingSum adds up the bytes of a span that ends now, in a ring of slots.
 type slidingSum struct {
 	slot  int64 // the newest
@@ -142,24 +128,4 @@ func (s *slidingSum) addAt(at coflow.Time, n coflow.Bytes) {
 		*s.at(slot) += n
 		s.total += n
 	}
-}
-
-// A forecast is a slidingSum to which nothing is added any more. It shares the ring, and leaves that as it is.
-type forecast struct {
-	slidingSum
-	index int // of the newest slot
-}
-
-func (s *slidingSum) ahead() forecast { return forecast{*s, int(s.slot % int64(len(s.bytes)))} }
-
-// totalAt takes times that rise, and that lie within the span.
-func (f *forecast) totalAt(at coflow.Time) coflow.Bytes {
-	for slot := int64(at / slotTime); f.slot < slot; f.slot++ {
-		f.index++
-		if f.index == len(f.bytes) {
-			f.index = 0
-		}
-		f.total -= f.bytes[f.index]
-	}
-	return f.total
 }

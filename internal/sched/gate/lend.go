@@ -13,7 +13,7 @@ import (
 // A Follower is an Owner that tells a kernel of its flow's rank.
 type Follower interface {
 	// Ranked gives the ordinary rank, and that of the slice. The rank of a probe cannot be told.
-	Ranked(rank lane.Rank, urgent bool, slice lane.Favour, isProbed bool)
+	Ranked(rank lane.Rank, urgent bool, slice lane.Favour)
 }
 
 // Follow makes a flow a lane's.
@@ -46,7 +46,7 @@ func (g *Gate) tellFollower(f *Flow) {
 	if !f.state.Probed && (f.rank.Level != rank.Level || f.rank.Coflow != rank.Coflow) {
 		slice = lane.Favour{Rank: lane.Rank{Level: f.rank.Level, Order: f.rank.Coflow}, Urgent: g.Urgent(f), To: f.Reserved()}
 	}
-	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level), slice, f.state.Probed)
+	f.follower.Ranked(lane.Rank{Level: rank.Level, Order: rank.Coflow}, g.terms.Rules.Urgent(rank.Level), slice)
 }
 
 // Align says up to which offset a lane has grants that it can use, and what the least is that it can use.
@@ -76,14 +76,6 @@ func (g *Gate) SpentAt(d lane.Dated) { g.windows.credit.addAt(d.At, d.Bytes) }
 // ArrivedAt is Arrived for bytes that a kernel has dated.
 func (g *Gate) ArrivedAt(d lane.Dated) { g.windows.payload.addAt(d.At, d.Bytes) }
 
-// GoesByRank reports whether ranks alone say which flow is next, so that a kernel can tell too.
-func (g *Gate) GoesByRank() bool { return !g.terms.Rules.WeightedLevels() && g.CongestedFlows() == 0 }
-
-// IsBusyWithProbes reports whether probes wait on a port that has no time to spare for anything else. See missed.go.
-func (g *Gate) IsBusyWithProbes() bool {
-	return g.probes.waiting > 0 && g.IsCrowded(g.firstLargeProbe())
-}
-
 // Taken begins a step. It says by how much the kernel has moved the bucket's FreeAt.
 func (g *Gate) Taken(now coflow.Time, by [2]time.Duration) {
 	g.bucket.free += by[0]
@@ -92,8 +84,7 @@ func (g *Gate) Taken(now coflow.Time, by [2]time.Duration) {
 }
 
 // Lend returns what a kernel may do for a need, with no limit on its Window, and the first flow that waits. Held is as for OpensAt.
-// The room grows until some time.
-func (g *Gate) Lend(now, growsUntil coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
+func (g *Gate) Lend(now coflow.Time, need Need, held coflow.Bytes) (b lane.Budget, first *Flow) {
 	unlimited := [2]coflow.Bytes{lane.Unlimited, lane.Unlimited}
 	b = lane.Budget{Bar: lane.Last, Frame: [2]coflow.Bytes{g.bulkFrame, g.frame}, Room: unlimited, Window: unlimited}
 	first = g.First(need)
@@ -109,8 +100,6 @@ func (g *Gate) Lend(now, growsUntil coflow.Time, need Need, held coflow.Bytes) (
 		for urgency, limit := range [2]coflow.Rate{bulkLimit, urgentLimit} {
 			b.Room[urgency] = g.windows.room(now, held+g.kept+g.floorCredit, g.limit(now, limit)) - g.floorRoom
 		}
-		g.growth = g.windows.growth(g.growth[:0], now, growsUntil, held+g.kept+g.floorCredit, g.limit(now, bulkLimit))
-		b.Growth = g.growth
 	}
 	return b, first
 }

@@ -11,7 +11,7 @@ import (
 
 type deafFollower struct{}
 
-func (deafFollower) Ranked(lane.Rank, bool, lane.Favour, bool) {}
+func (deafFollower) Ranked(lane.Rank, bool, lane.Favour) {}
 
 func TestOverheadBeyondTheHeadroomSlowsLanes(t *testing.T) {
 	const capacity = 100 * coflow.Mbps

@@ -64,7 +64,7 @@ func TestABriefLaneDoesNotGoOnWithARestartedReceiver(t *testing.T) {
 	l, to := s.connectBriefly(0), s.hosts[1]
 	to.incarnation++
 	to.start()
-	to.Kernel.Use(&testKernel{}, 0)
+	to.Kernel.Use(&testKernel{})
 	s.hosts[0].Sender.linkDown(s.now, 1)
 	s.run(time.Second)
 	to.Receiver.ExpectBrief(l.out.Key)

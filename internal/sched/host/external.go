@@ -75,7 +75,7 @@ func (es *Externals) closeAll(now coflow.Time) {
 func (e *External) HasEnded() bool { return e.ended }
 
 // Ranked implements gate.Follower. No kernel grants these bytes by its rank.
-func (*External) Ranked(lane.Rank, bool, lane.Favour, bool) {}
+func (*External) Ranked(lane.Rank, bool, lane.Favour) {}
 
 // TakeGrants returns what the gate has granted since the last call.
 func (e *External) TakeGrants() (n coflow.Bytes) {

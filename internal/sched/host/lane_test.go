@@ -86,8 +86,6 @@ type testKernel struct {
 	unseen  coflow.Bytes
 }
 
-func (*testKernel) HasClock() bool                                    { return false }
-func (*testKernel) FloorBegins() coflow.Time                          { return coflow.Never }
 func (*testKernel) Passed(coflow.Side) lane.Tally                     { return noTally{} }
 func (*testKernel) Taken(coflow.Side) (by [2]time.Duration)           { return by }
 func (k *testKernel) Withdraw(coflow.Side, coflow.Bytes) coflow.Bytes { return k.unseen }
@@ -109,7 +107,7 @@ type laneNet struct {
 func newLaneNet(t *testing.T, hosts int) *laneNet {
 	s := &laneNet{testNet: newTestNet(t, hosts)}
 	for _, h := range s.hosts {
-		h.Kernel.Use(&testKernel{}, 0)
+		h.Kernel.Use(&testKernel{})
 	}
 	return s
 }

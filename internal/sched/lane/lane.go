@@ -14,11 +14,7 @@
 // and the budget has room. So no process has to wake. Otherwise the lane waits at the gate, like any other flow. The core
 // alone knows what a rank means.
 //
-// A kernel that has a clock also serves the lanes that wait, by their ranks, whenever the port opens. The core then sets no
-// timer for that, unless a flow waits that only it can serve. If it is late for such a flow, the clock takes over too.
-// A budget's room grows as the port's past grants leave its window, so all this can go on until the floor begins.
-//
-// The reasons are in journal/decisions/in-band.md and journal/decisions/a-late-agents-kernel.md.
+// The reasons are in journal/decisions/in-band.md.
 package lane
 
 import (
@@ -28,9 +24,6 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/sched/policy"
 )
-
-// DefaultClocked is how many backlogged lanes a host leaves to its kernel's clock, unless its operator has chosen.
-const DefaultClocked = 0
 
 // A Stage is one of a lane's three limits.
 type Stage uint8
@@ -73,7 +66,6 @@ type State struct {
 	// What the kernel has paid of the floor counts in a window until FloorUntil. That is Never while it goes on paying.
 	FloorUntil coflow.Time
 	InBand     bool   // signals get through
-	Unclocked  bool   // The kernel's clock cannot reach this lane.
 	Key        uint32 // Signals bear this, and the other end ignores all but its own. It is 0 until that has told it.
 }
 
@@ -107,8 +99,6 @@ type Terms struct {
 	Urgent bool
 	Capped bool // Its tenant has a cap, so the kernel leaves its grants to the core.
 	Favour Favour
-	// Attended says that the ranks are not all that there is to know, as for a probe. Such a lane wakes the core when it waits.
-	Attended bool
 	// Minimum has both kernels grant a sender a segment out of turn, whenever it has sent nothing for PersistTime. A receiver
 	// whose lane has no flow agrees to that too, so one that has says either Minimum or RefusesMinimum.
 	Minimum, RefusesMinimum bool
@@ -170,32 +160,13 @@ type Budget struct {
 	Bar   Rank
 	First Lane
 	Due   coflow.Time
-	// The kernel's clock serves the lanes that wait from ClockFrom on, and sets Bar and First itself. From then on the kernel spends
-	// the tokens and the room that it had Lag before. So a core that comes late finds the rest, for the flows that only it can serve.
-	ClockFrom coflow.Time
-	Lag       time.Duration
 
 	Frame  [2]coflow.Bytes // A grant may overdraw the bucket and Window by this, or by a segment.
 	Room   [2]coflow.Bytes // So much may be granted in all,
 	Window [2]coflow.Bytes // and so much more than passes meanwhile.
-	// Growth is how much more Room there is in each Tick, from that of the loan on. The last holds for all later ones.
-	// It is valid until the next loan. Asks need no room, and have none.
-	Growth []coflow.Bytes
-	Bucket // Asks need no tokens.
+	Bucket                 // Asks need no tokens.
 	// Reach is how many more of its written bytes a lane counts as Ready than its TCP would send soon. Only Send has this.
 	Reach coflow.Bytes
-
-	// The clock works out the Window for asks anew: it is Commitment, less the credit in hand and the asks that are younger than Patience.
-	Commitment coflow.Bytes
-	Patience   time.Duration
-}
-
-// RoomIn returns the Room so many ticks after that of the loan.
-func (b *Budget) RoomIn(ticks, urgency int) coflow.Bytes {
-	if len(b.Growth) == 0 {
-		return b.Room[urgency]
-	}
-	return b.Room[urgency] + b.Growth[min(ticks, len(b.Growth)-1)]
 }
 
 // A Kernel spends budgets. Its methods must not call the core.
@@ -208,8 +179,4 @@ type Kernel interface {
 	Lend(now, until coflow.Time, budgets *[Stages]Budget)
 	// Passed counts the bytes of all lanes that pass a port.
 	Passed(coflow.Side) Tally
-	// FloorBegins is when the kernel will take its agent for absent.
-	FloorBegins() coflow.Time
-	// HasClock reports whether the kernel can serve a lane of which no packet passes.
-	HasClock() bool
 }

@@ -11,7 +11,7 @@ import (
 // grants, and counts what passes by the tick, and the core books both at their dates.
 
 const (
-	// Tick is the unit in which a kernel dates bytes, and in which its room grows. Tick number n begins at n times this.
+	// Tick is the unit in which a kernel dates bytes. Tick number n begins at n times this.
 	Tick time.Duration = 1 << 19
 	// Ticks is how many a kernel remembers. They outlast a FloorWindow.
 	Ticks = 256

@@ -118,7 +118,7 @@ SEC("tc") int prompt(struct __sk_buff *skb)
 	}
 	bpf_sk_release(sk);
 	if (enlist(number))
-		wind(skb, true);
+		wind(skb);
 	if (!(options & PROMPT_SILENT))
 		pump(skb, ETH_HLEN, number, (options & PROMPT_PING ? PING : 0) | (options & PROMPT_ACK ? ACK_NOW : 0), true);
 	__u64 newest = FRESH(slot->ack_and_edge);

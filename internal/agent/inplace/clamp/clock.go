@@ -14,7 +14,7 @@ import (
 )
 
 // This file is the agent's half of clock.h. It makes the two interfaces through which the clock's packet circles. Like the
-// programs, they outlive the agent, and go with Remove. Without them the agent wakes for every grant, which costs only speed.
+// programs, they outlive the agent, and go with Remove. Without them only TCP's probes drive the floor, which costs only speed.
 
 const (
 	// The clock counts as broken once its packet has not come back for clockPatience.
@@ -28,18 +28,18 @@ func clockInterfaces(pins string) [2]string {
 	return [2]string{fmt.Sprintf("sftick%x", sum[:4]), fmt.Sprintf("sftock%x", sum[:4])}
 }
 
-// HasClock implements lane.Kernel. It may run beside other calls.
-func (k *Kernel) HasClock() bool {
+// hasClock reports whether the clock's interfaces are there, and its packet has come back if it was started.
+func (k *Kernel) hasClock() bool {
 	c := &k.agent.Clock
 	since := coflow.Time(atomic.LoadInt64(&c.AwaitedSince))
-	return atomic.LoadUint32(&c.Interfaces[0]) != 0 && (since == 0 || clock.Now()-since < clockPatience)
+	return hasInterface(int(atomic.LoadUint32(&c.Interfaces[0]))) && (since == 0 || clock.Now()-since < clockPatience)
 }
 
 // MendClock sets the clock up, unless this process has done that and it works. It may run beside other calls.
 func (k *Kernel) MendClock() error {
 	k.attaching.Lock()
 	defer k.attaching.Unlock()
-	if k.hasSetClock && k.HasClock() {
+	if k.hasSetClock && k.hasClock() {
 		return nil
 	}
 	c := &k.agent.Clock

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These go with SHORTEST_TICK and LONGEST_TICK of clock.h.
+// These go with TICK_LENGTH of clock.h.
 const (
 	delayRate  = 1_000_000 // bytes a second
 	delayBurst = 3100
@@ -48,6 +48,11 @@ func setUpDelay(name string) (net.Interface, error) {
 	}
 	err = errors.Join(netlink.QdiscReplace(bucket), netlink.LinkSetARPOff(link), netlink.LinkSetUp(link))
 	return net.Interface{Index: a.Index, Name: a.Name, HardwareAddr: a.HardwareAddr}, err
+}
+
+func hasInterface(index int) bool {
+	_, err := netlink.LinkByIndex(index)
+	return err == nil
 }
 
 // deleteClockInterfaces deletes both, if the caller's namespace has them.

@@ -12,3 +12,5 @@ func makeClockInterfaces([2]string) (pair [2]net.Interface, err error) {
 }
 
 func deleteClockInterfaces([2]string) error { return nil }
+
+func hasInterface(int) bool { return false }

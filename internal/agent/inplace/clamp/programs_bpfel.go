@@ -23,29 +23,22 @@ type bpfAgent struct {
 		Interfaces   [2]uint32
 		TicksAt      int64
 		AwaitedSince int64
-		MovedAt      int64
+		UnusedTime   int64
 		Winding      uint32
-		Core         uint32
+		UnusedCore   uint32
 		EarlyLaps    uint32
 		Padding      uint32
 		Listed       [512]uint64
 		ListedWords  [8]uint64
 		BeganAt      int64
-		WalkedAt     int64
-		Committed    [2]int64
+		UnusedTimes  [3]int64
 		LanesLeft    uint64
 		WordsLeft    uint64
 		Word         uint32
 		Group        uint32
 		Found        uint32
-		Unused       uint32
-		Firsts       [3]struct {
-			_        structs.HostLayout
-			Rank     bpfRank
-			Waited   uint32
-			Number   uint32
-			IsUrgent uint64
-		}
+		Next         uint32
+		Unused       [12]uint64
 	}
 	GrantsLogged uint64
 	GrantLog     [32768]struct {
@@ -104,27 +97,27 @@ type bpfAgent struct {
 }
 
 type bpfBudget struct {
-	_           structs.HostLayout
-	Spent       int64
-	Settled     int64
-	Passed      int64
-	Withdrawn   int64
-	MostUnused  [2]int64
-	Commitment  int64
-	FreeAt      [2]int64
-	Due         int64
-	ClockFrom   int64
-	Bar         bpfRank
-	Rate        uint64
-	Depth       uint32
-	Lead        uint32
-	Stretch     uint32
-	Lag         uint32
-	Patience    uint32
-	Frame       [2]uint32
-	First       uint32
-	UrgentRoom  int64
-	MostGranted [256]int64
+	_            structs.HostLayout
+	Spent        int64
+	Settled      int64
+	Passed       int64
+	Withdrawn    int64
+	MostUnused   [2]int64
+	UnusedAmount int64
+	FreeAt       [2]int64
+	Due          int64
+	UnusedTime   int64
+	Bar          bpfRank
+	Rate         uint64
+	Depth        uint32
+	Lead         uint32
+	Stretch      uint32
+	UnusedSpans  [2]uint32
+	Frame        [2]uint32
+	First        uint32
+	UrgentRoom   int64
+	MostGranted  int64
+	Unused       [255]int64
 }
 
 type bpfCap struct {
@@ -237,7 +230,7 @@ type bpfLanes struct {
 	TheirLabel    uint64
 	Label         uint32
 	Tenant        uint32
-	ServedAt      [3]uint32
+	Unused        [3]uint32
 	CapBinds      [2]uint8
 	_             [2]byte
 	FloorFrom     uint64
@@ -522,7 +515,6 @@ type bpfUrgency uint32
 const (
 	bpfUrgencyURGENT_RANK     bpfUrgency = 1
 	bpfUrgencyGETS_MINIMUM    bpfUrgency = 2
-	bpfUrgencyATTENDED        bpfUrgency = 4
 	bpfUrgencyFAVOURED        bpfUrgency = 8
 	bpfUrgencyURGENT_FAVOUR   bpfUrgency = 64
 	bpfUrgencyHAS_CAP         bpfUrgency = 16
