@@ -22,7 +22,7 @@ import (
 )
 
 func init() {
-	timedTests = append(timedTests, TestForgedCreditGainsNothing, TestLostSignalsStallNothing)
+	timedTests = append(timedTests, TestForgedCreditGainsNothing, TestLostSignalsStallNothing, TestALargeCoflowAsksForWholeFrames)
 }
 
 // A signal is a TCP header of this many bytes, with one option.
@@ -227,4 +227,36 @@ func TestForgedCreditGainsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On these ports a large coflow's frame takes 2.5 ms, and its window 3.5. The rest of the window is not worth an ask of its own.
+func TestALargeCoflowAsksForWholeFrames(t *testing.T) {
+	const readyAt, wantAt, halfAFrame = 28, 32, 1250 * time.Microsecond
+	b := newTestbed(t, scaled(cluster.Options{Hosts: 2}, 1000))
+	var want uint32
+	var asks, scraps atomic.Int64
+	p := b.claim(b.middlebox(func(from int, s []byte) bool {
+		if from == 0 && isSignal(s) {
+			more := int32(binary.BigEndian.Uint32(s[wantAt:]) - want)
+			want += uint32(more)
+			if more > 0 {
+				asks.Add(1)
+			}
+			leavesSome := int32(binary.BigEndian.Uint32(s[readyAt:])-want) > 0
+			if more > 0 && leavesSome && coflow.Bytes(more) < capacity.Over(halfAFrame) {
+				scraps.Add(1)
+			}
+		}
+		return true
+	}), b.register())
+	s := flood(p.client, p.server)
+	b.await(2*coflow.MB, s)
+	asks.Store(0)
+	scraps.Store(0)
+	b.await(10*coflow.MB, s)
+	t.Logf("%d of %d asks were for less than half a frame", scraps.Load(), asks.Load())
+	if scraps.Load() > asks.Load()/8 {
+		t.Error("that is over an eighth")
+	}
+	b.finish(s)
 }
