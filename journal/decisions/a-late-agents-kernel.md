@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: current. **The clock is built, and is off by default,** since it loses on `crowded` with 16 real hosts, for a cause that is not known. `in_place.clocked_flows` turns it on.
+Status: superseded by [The clock ranks no more](the-clock-ranks-no-more.md). The clock now only drives the floor.
 
 ## The problem
 
