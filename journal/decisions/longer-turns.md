@@ -2,7 +2,7 @@
 
 2027-01-10
 
-Status: current. **A large coflow no longer asks for scraps, which saves an eighth of the asks on slow ports. Longer turns are not in the code: each kind saved signals, none saved measurable processor time, and most cost small shuffles.**
+Status: current. **A long flow on a fast port that is not full keeps a frame in hand, and a large coflow asks for no scraps. Longer turns are not in the code: they saved signals, but no processor time that we could measure, and they cost small shuffles.**
 
 ## The problem
 
@@ -47,8 +47,8 @@ Simulated links, which have no burst, gained nothing. So that gain is the emulat
 
 ## A frame in hand
 
-Where cores are short, a fast port's lanes wait for their programs, and each write of about 100 KB costs an ask, a credit and a window. [This patch](longer-turns-a-frame-in-hand.patch) gives a long flow a standing grant of up to 0.5 ms, out of the room that its port leaves unused.
-It finishes [an earlier one](a-host-that-cannot-fill-its-port-standing.patch): the grant grows with the flow, is renewed by halves, and goes back when the lane rests or ends.
+Where cores are short, a fast port's lanes wait for their programs, and each write of about 100 KB costs an ask, a credit and a window. A long flow now has a standing grant of up to 0.5 ms, out of the room that its port leaves unused. A full port has none to give, and needs none, so this is no mode.
+It finishes [an earlier patch](a-host-that-cannot-fill-its-port-standing.patch): the grant grows with the flow, is renewed by halves, and goes back when the lane rests or ends.
 
 | `crowded`; cores | signals, thousands | all packets | the machine's core-seconds | mean CCT, ms | small p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -56,10 +56,19 @@ It finishes [an earlier one](a-host-that-cannot-fill-its-port-standing.patch): t
 | with | 268; 246 | 1,112; 1,011 | 48; 41 | 4,470; 3,880 | 850; 1,000 |
 | 8 hosts of 25 Gbps; 32: without | 543 | 3,362 | 103 | 501 | 73 |
 | with its prototype | 351 | 3,105 | 103 | 509 | 100 |
-@@FRAME
-It takes off a third of the signals, and no time. It also lets large coflows pass the gate, and leaves a crashed sender's last bytes unnamed for longer. So it is not in the code.
+| the same for seed 9102, with [few lanes at once](parked-lanes.md): without | 460 | 3,438; 3,207; 3,321 | | 1,062; 679; 820 | 93; 54; 92 |
+| **with** | **281** | **2,954; 2,876; 2,905** | 100 | **602; 497; 492** | **77; 41; 74** |
+| neither | | 4,289; 3,690; 3,486 | | 874; 581; 433 | 141; 181; 127 |
+| CUBIC | | 2,852 | 82 | 372 | 104 |
 
-## What was decided
+The last four rows ran in turn. The first run of the first two lost 16 and 7 core-seconds to the hypervisor.
+**By itself it takes off a third of the signals, and no time.** We had written it off. But a lane that has one of few places leaves that idle for each round trip, so there it takes a third off the mean. Together they send as many packets as CUBIC.
+
+**What it costs.** Large coflows can send up to a frame each out of turn, on a port that has lately been under 80% full. If such a port fills at once, up to a fifth of its next 100 ms may be kept for lanes that rest.
+No signal names the bytes that such a grant takes, until its next ask or return. So if a client's host crashes, the count of its upload may lack up to a frame more for each flow, and says that it is a lower bound.
+The tests are in `host/standinggrant_test.go`.
+
+## No scraps
 
 On a slow port a large coflow's window is 3.5 ms, and its frame 2.5. Whenever a frame's credit came, the kernel asked for the other millisecond, and for the rest of the next frame once that had room. It now waits until three quarters of a frame fit, unless the lane would stand still or the ask covers all its bytes.
 

@@ -216,7 +216,8 @@ func (m *machine) askGoal(s *socket, from coflow.Bytes) coflow.Bytes {
 	}
 	to := min(s.ready+s.terms.Standing, s.moved+window)
 	isScrap := !isSmall && from-s.moved >= segment && to < s.ready && to-from < s.terms.LeastAsk
-	if isScrap || !isWorthASignal(to-from, from-s.moved) {
+	hasHalf := s.terms.RenewsOften && 2*(from-s.ready) > s.terms.Standing
+	if isScrap || hasHalf || !isWorthASignal(to-from, from-s.moved) {
 		return from
 	}
 	return to

@@ -58,7 +58,7 @@ func (s *socket) hasNews() bool {
 	if now.limit > s.told.limit || now.epoch != s.told.epoch && (s.side == coflow.Egress || now.limit > s.moved) {
 		return true
 	}
-	if s.side == coflow.Egress && s.acked > s.told.ready {
+	if s.side == coflow.Egress && s.acked > s.told.ready && !s.terms.RenewsOften {
 		return true
 	}
 	credit := max(s.limits[lane.Credit], s.moved)

@@ -107,8 +107,10 @@ type Terms struct {
 	LeastAsk coflow.Bytes
 	// Standing is how far grants may reach beyond Ready, so that the program's next write leaves at once.
 	Standing coflow.Bytes
-	Busiest  coflow.Bytes // as in wire.Message
-	DSCP     uint8        // for the payload that a sender sends, unless it is 0
+	// A signal names the claim whose bytes a standing grant has taken. One that RenewsOften leaves that to its next ask or return.
+	RenewsOften bool
+	Busiest     coflow.Bytes // as in wire.Message
+	DSCP        uint8        // for the payload that a sender sends, unless it is 0
 }
 
 // A Lane is one host's end. Its methods must not call the core.

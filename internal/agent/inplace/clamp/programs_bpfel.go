@@ -518,6 +518,7 @@ const (
 	bpfUrgencyFAVOURED        bpfUrgency = 8
 	bpfUrgencyURGENT_FAVOUR   bpfUrgency = 64
 	bpfUrgencyHAS_CAP         bpfUrgency = 16
+	bpfUrgencyRENEWS_OFTEN    bpfUrgency = 32
 	bpfUrgencyREFUSES_MINIMUM bpfUrgency = 128
 )
 
