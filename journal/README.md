@@ -91,7 +91,7 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [Hosts with no agent](decisions/hosts-with-no-agent.md)
 - 2027-01-10 [Idle connections doze](decisions/idle-connections-doze.md)
 - 2027-01-10 [TCP's window does not restart after a pause](decisions/no-restart-after-idling.md)
-- 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md), superseded
+- 2027-01-10 [A kernel that keeps a port full while its agent sleeps or is late](decisions/a-late-agents-kernel.md): **superseded**
 - 2027-01-10 [The clock ranks no more](decisions/the-clock-ranks-no-more.md)
 - 2027-01-10 [Longer turns, and fewer signals](decisions/longer-turns.md)
 - 2027-01-10 [What a grant costs an agent in place](decisions/what-a-grant-costs.md)
