@@ -5,22 +5,10 @@ import (
 	"time"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
-	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/lane"
 )
 
-const (
-	fastPort = 25_000 * coflow.Mbps
-	piece    = 100 * coflow.KB
-)
-
-func newFastLaneNet(t *testing.T, hosts int) *laneNet {
-	s := newLaneNet(t, hosts)
-	for _, h := range s.hosts {
-		h.lease(func(l *wire.Lease) { l.Capacity, l.Settings.Lease = fastPort, time.Minute })
-	}
-	return s
-}
+const piece = 100 * coflow.KB
 
 // writePieces has each lane's program write a piece in each millisecond. It returns how many of those needed new credit.
 func (s *laneNet) writePieces(span time.Duration, lanes ...*testLane) (asked int) {
@@ -40,7 +28,7 @@ func (s *laneNet) writePieces(span time.Duration, lanes ...*testLane) (asked int
 func (l *testLane) ahead() coflow.Bytes { return l.Limits[lane.Send] - l.Ready }
 
 func TestALongFlowOnAnUnfilledFastPortAsksOnceForManyWrites(t *testing.T) {
-	s := newFastLaneNet(t, 2)
+	s := newFastNet(t, 2)
 	l := s.connect(large(1), 1, 0, 0)
 	s.writePieces(100*ms, l)
 	if asked := s.writePieces(100*ms, l); asked > 10 || l.Ready-l.Moved > piece {
@@ -49,7 +37,7 @@ func TestALongFlowOnAnUnfilledFastPortAsksOnceForManyWrites(t *testing.T) {
 }
 
 func TestAFlowsFrameInHandIsASmallPartOfWhatItHasMoved(t *testing.T) {
-	s := newFastLaneNet(t, 2)
+	s := newFastNet(t, 2)
 	l := s.connect(ticket, 1, 0, 0)
 	for range 50 {
 		s.writePieces(ms, l)
@@ -69,7 +57,7 @@ func TestAFrameInHandGoesBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newFastLaneNet(t, 3)
+			s := newFastNet(t, 3)
 			l := s.connect(large(1), 1, 0, 0)
 			s.writePieces(100*ms, l)
 			for i := 0; l.ahead() < 5*piece; i++ {
@@ -89,7 +77,7 @@ func TestAFrameInHandGoesBack(t *testing.T) {
 
 func TestFramesThatAreAllUsedAtOnceKeepToThePort(t *testing.T) {
 	const senders = 100
-	s := newFastLaneNet(t, 1+senders)
+	s := newFastNet(t, 1+senders)
 	for from := range coflow.Host(senders) {
 		s.connect(large(1), 1+from, 0, 8*coflow.MB)
 	}
