@@ -24,6 +24,7 @@ Each row is one pair of runs with counters built in. Cells have the clock off, a
 | 8 hosts of 25 Gbps; 32 | 28; 54 | 100; 236 | 509; 949 | | 103; 116 | |
 
 Equal runs on six cores differ by up to a half in the mean, so those rows tell only by their counts.
+The counters themselves crowd the cores: without them, 16 hosts had a small p99 of 10 and a mean of 356 ms. So that row shows a machine nearer its limit than the name says.
 
 **Most of what the agent saves, the machine pays in interrupts.** A frame costs two signals, a window update and TCP's sending whoever starts it, and a tick's timer is nearly as dear as the agent's.
 Only `peak` gained, by 15% of the machine's time. Its small p99 was worse with the clock here, as it was in an earlier pair: 3.5 against 3.4.
@@ -42,6 +43,8 @@ Where it loses, **the agents do not sleep.** They have the same steps and cores 
 That bed has no uplink. But on crowded cores some agents' messages are late and others' are not, which is [the evidence for an undeclared one](undeclared-racks.md), and that lasts for 10 s.
 A congested path has paces and windows of its own, which no rank tells, so the core must serve the whole port. The clock then runs 1 ms behind it, walks all lanes in each tick, and makes the cores more crowded still.
 We made this count only on six cores. On 32 we know just that the agents' time did not fall.
+
+Without the clock, that false evidence costs nothing that we could measure. With all detection of congestion taken out, single runs on 32 cores had means of 352 ms against 356 on `crowded`, 439 against 450 on its fast ports, and 2,486 against 1,523 and 2,152 on 160 hosts.
 
 | other guess | what was found |
 | --- | --- |
