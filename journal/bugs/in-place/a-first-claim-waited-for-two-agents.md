@@ -11,7 +11,7 @@
 **Fix.** The client's first signal introduces the connection, with its own key and its label. The server's kernel takes a slot, as it does for [a guard](../../decisions/a-server-guards-its-port.md), and both use that key.
 The connection is then like a paired one whose label has overtaken its claim, for which the floor, the counts and the agents' restarts were already solved. If the server's agent comes first, it takes the client's key too, so its first ping pairs them.
 
-The kernel takes introductions only on `tunnel_ports`, not under `encrypt_payload`, and while a quarter of its slots stay free. A stranger who forges one can only have its own connection held to the floor, for 70 s.
+The kernel takes introductions only on `tunnel_ports`, not under `encrypt_payload`, and while a quarter of its slots stay free. A stranger who forges one has its own connection held to the floor, for 70 s.
 
 | considered | against |
 | --- | --- |
@@ -29,6 +29,8 @@ The kernel takes introductions only on `tunnel_ports`, not under `encrypt_payloa
 **Tests.** `TestAPoolsFirstClaimMovesWhileTheServersAgentIsDown` and `TestAHostThatHasComeToEncryptTakesNoIntroduction`. Four older tests needed a connection that waits unpaired. They now stage that on a path that drops signals, and check what they did.
 
 **A bug in the first version.** The server's kernel draws an ACK from its TCP by repeating four old bytes. It took their place from a field that a new slot had not set, so once in some 65,000 introductions they could have entered the stream. We found that by reading, while we traced a server that had never answered. `TestAnIntroductionRepeatsOnlyOldBytes` shows it. A ping to a slot that has yet to see an ACK now draws one too.
+
+**A second one,** found by a second reader. Signals also pass the off switch on, and an introduction needs no secret. So a stranger could turn off the scheduling of a host whose agent was absent. A slot now ignores that word until an agent has paired it, and all such slots share one coflow's turns for the minimum. `TestAnIntroductionCannotPassTheOffSwitch` shows it.
 
 **Cost.** While a server's agent is down, its kernel goes by that agent's settings. So a first claim's bytes can arrive in clear during the restart that turns `encrypt_payload` on, as a later claim's already could.
 

@@ -51,7 +51,6 @@ func (k *Kernel) Find(number uint32) *Conn {
 		return nil
 	}
 	k.known[number] = true
-	atomic.AndUint32(&s.Events, ^uint32(bpfEventINTRODUCED))
 	s.Lanes.Terms, s.Lanes.Spent, s.Lanes.Returned = [2]bpfTerms{}, [lane.Stages]uint32{}, 0 // Those were an earlier agent's,
 	s.Lanes.FloorFrom, s.Lanes.PeersMode, s.Lanes.LetGo = 0, 0, 0                            // and so were these.
 	c := &Conn{Tuple: s.Tuple.parse(), Number: number, Pod: k.pods.withCookie(s.Namespace), kernel: k, slot: s}

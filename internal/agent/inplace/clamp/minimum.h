@@ -147,7 +147,7 @@ __noinline int credit_minimum(__u32 number)
 	__u32 to = earlier(l->their_want, slot->peer_seq + l->their_segment);
 	if (!after(to, later(FRESH(l->limit[CREDIT]), slot->peer_seq))) // The signal with that credit may have been lost.
 		return true;
-	enum turn turn = take_turn(l->their_gossip >> 32, true, to - slot->peer_seq);
+	enum turn turn = take_turn(slot->events & INTRODUCED ? 0 : l->their_gossip >> 32, true, to - slot->peer_seq);
 	if (turn == TURN_TAKEN)
 		pay_minimum(number, CREDIT, to);
 	return turn != NOT_NEEDED;

@@ -135,7 +135,7 @@ __noinline int hear(struct __sk_buff *skb, __u32 offset, __u32 number)
 	if (bpf_ntohs(s.flags) & SHARES_KEY && can_signal(slot))
 		__sync_val_compare_and_swap(&l->their_key, 0, l->key);
 	hear_label(slot, bpf_ntohs(s.flags) >> 8);
-	struct agent *agent = bpf_ntohs(s.flags) & (HOLD | UNHOLD) ? find_agent() : NULL;
+	struct agent *agent = bpf_ntohs(s.flags) & (HOLD | UNHOLD) && !(slot->events & INTRODUCED) ? find_agent() : NULL;
 	if (agent && bpf_ktime_get_ns() > agent->expires)
 		agent->floor.unheld = (bpf_ntohs(s.flags) & UNHOLD) != 0;
 	l->their_segment = SEGMENT_UNIT * bpf_ntohs(s.segment);
