@@ -53,6 +53,22 @@ On a crowded port the first unit now goes to a reader that is known to read. One
 
 **A wrong guess.** We began with the minimum's room, and it gained nothing that shows by itself. New connections hid all else.
 
+## What it may cost
+
+We played the 72 hosts again on a later commit, on which nearly all claims are answered early. Introductions are in every row. The runs did not take strict turns, and other work shared the machine.
+
+| | longest stall, s | mean CCT, ms | small p99 |
+| --- | --- | --- | --- |
+| the old minimum and pings | 2.80; 2.85; 4.06 | 3,938; 3,968; 4,773 | 821; 894; 1,300 |
+| this design | 1.24; 0.88; 1.42 | 5,591; 5,357; 5,240 | 2,540; 2,490; 1,630 |
+| with a promised claim's floor after 100 ms, as before | 1.45; 0.76 | 5,553; 4,667 | 2,430; 952 |
+
+**So on that commit the shorter stalls cost about a quarter of the mean, and doubled the small p99.** The earlier runs had shown no such cost. The time went into opening claims, and we did not trace why. Minimums for starved coflows take processor time that overloaded hosts lack, and a promise that waits for 2.5 s voids its host's invitation. Either may be the cause.
+
+One traced stall of 1.7 s was a receiver's that gave no credit, either by its kernel or by a probe. We did not find out whether its room or its turns had run out.
+
+Simulated, 13 of 14 fresh seeds of `torture --scale 250 --transports in-place` pass, from 5510001 on, and the longest stall is 0.89 s. Seed 5510002 exceeds `floor` by 0.3% once. No kernel paid a minimum in that window.
+
 ## What still needs an agent
 
 - If a coflow's chosen lane runs dry, the next review chooses its heir. The others' TCPs have backed off by then.
