@@ -1,26 +1,38 @@
 package coordinator_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shufflefair/shufflefair/client"
+	"github.com/shufflefair/shufflefair/internal/agent/homes"
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
 
 // registerOutOfOrder returns the IDs of so many coflows, newest first. The newest is from a quota, and has the lowest ID.
 func registerOutOfOrder(t *testing.T, c *cluster, count int) (ids []uint64) {
 	startAgents(t, c)
-	unredeemed(t, c)
+	admit := func(name string) *homes.Coflow { // A client would give up on a slow home, and get an ID of the leader's.
+		return c.Homes[0].Admit(homes.Credential{Token: c.TenantTokens["ads"]}, &apiv1.RegisterRequest{Name: name, Provisional: true})
+	}
+	// A dozen tries would make the home ask for a larger quota, whose IDs would be higher.
+	for ctx, pause := patient(t), 50*time.Millisecond; admit(rand.Text()) == nil; pause *= 2 {
+		if !clock.Pause(ctx, pause) {
+			t.Fatal("the home has got no quota")
+		}
+	}
 	ads := connect(t, c, "ads")
 	for i := range count - 1 {
 		ids = append(ids, uint64(must(ads.Register(patient(t), client.Registration{Name: fmt.Sprint("paged-", i)}))(t).ID))
 	}
-	last := must(newPath(t, c, ads).from.Register(patient(t), client.Registration{Name: "paged-last", Provisional: true}))(t)
-	must(last.Durable(patient(t)))(t)
+	last := admit("paged-last")
+	must(redeem(t, ads, &apiv1.RegisterRequest{Name: last.Name, ProvisionalTicket: last.Ticket}))(t)
 	if uint64(last.ID) > ids[0] {
 		t.Fatal("the IDs are in order of age")
 	}

@@ -977,6 +977,7 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [A test released its claim before the answer had come](tests/a-test-released-before-its-answer-had-come.md)
 - 2027-01-10 [A test measured its ports before the connection was held](tests/a-test-measured-before-its-connection-was-held.md)
 - 2027-01-10 [The load dropped an answer that came just before a hang-up](tests/the-load-dropped-an-answer-that-came-before-a-hang-up.md)
+- 2027-01-10 [A test's polling earned its home a larger quota](tests/a-tests-polling-earned-a-larger-quota.md)
 
 ## The operator's tools
 
