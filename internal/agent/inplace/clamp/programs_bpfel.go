@@ -31,7 +31,8 @@ type bpfAgent struct {
 		Listed       [512]uint64
 		ListedWords  [8]uint64
 		BeganAt      int64
-		UnusedTimes  [3]int64
+		UnusedSince  int64
+		UnusedSums   [2]int64
 		LanesLeft    uint64
 		WordsLeft    uint64
 		Word         uint32
