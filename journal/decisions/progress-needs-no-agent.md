@@ -65,6 +65,8 @@ We played the 72 hosts again on a later commit, on which nearly all claims are a
 
 **So on that commit the shorter stalls cost about a quarter of the mean, and doubled the small p99.** The earlier runs had shown no such cost. The time went into opening claims, and we did not trace why. Minimums for starved coflows take processor time that overloaded hosts lack, and a promise that waits for 2.5 s voids its host's invitation. Either may be the cause.
 
+With 40 hosts on six cores, in turn, no cost shows above the noise. The mean was 1,100 and 815 ms with this design, and 947 and 2,791 without. The longest stall was 0.34 and 0.33 s, against 0.55 and 0.79.
+
 One traced stall of 1.7 s was a receiver's that gave no credit, either by its kernel or by a probe. We did not find out whether its room or its turns had run out.
 
 Simulated, 13 of 14 fresh seeds of `torture --scale 250 --transports in-place` pass, from 5510001 on, and the longest stall is 0.89 s. Seed 5510002 exceeds `floor` by 0.3% once. No kernel paid a minimum in that window.
