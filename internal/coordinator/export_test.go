@@ -126,6 +126,24 @@ func (c *Coordinator) Searchers() (n int) {
 	return n
 }
 
+// WatchBurst returns what tells this term of a running burst, as of a time on the monotonic clock, and what waits for the term's
+// last records and tells whether it has ended that burst. A member that does not lead ends none.
+func (c *Coordinator) WatchBurst() (hear func(at coflow.Time), hasEnded func() bool) {
+	t := c.leading()
+	if t == nil {
+		return func(coflow.Time) {}, func() bool { return false }
+	}
+	hear = func(at coflow.Time) {
+		t.inferrer.mu.Lock()
+		defer t.inferrer.mu.Unlock()
+		t.inferrer.book.Add(at, &wire.Report{SentAt: at, Bursts: []wire.Burst{{BeganAt: at, MovedAt: at}}})
+	}
+	return hear, func() bool {
+		t.workers.Wait()
+		return len(t.inferrer.active(registry.Caller{Admin: true})) == 0
+	}
+}
+
 // WatchChronicle returns what waits for this term's last records, and tells up to when their stream vouches. It is the zero time
 // if the member does not lead.
 func (c *Coordinator) WatchChronicle() func() time.Time {

@@ -12,6 +12,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coordinator/coordinatortest"
 	"github.com/shufflefair/shufflefair/internal/coordinator/history"
 	"github.com/shufflefair/shufflefair/internal/ops/config"
+	"github.com/shufflefair/shufflefair/internal/sys/clock"
 	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 	apiv1 "github.com/shufflefair/shufflefair/proto/shufflefair/v1"
 )
@@ -82,6 +83,22 @@ func TestALeaderVouchesForNoTimeAfterItsLastMajority(t *testing.T) {
 	coordinatortest.Eventually(t, "the leader to step down", func() bool { return !c.Members[old].Stats().Leading })
 	if upTo := vouchedUpTo(); upTo.After(cutAt.Add(time.Millisecond)) {
 		t.Errorf("it was cut off at %v, and vouches for the time up to %v", cutAt, upTo)
+	}
+}
+
+// ZO8. The burst's host goes on reporting it to the next leader, which would record its bytes again.
+func TestALeaderEndsNoBurstAfterItsLastMajority(t *testing.T) {
+	t.Parallel()
+	const silence = 3 * time.Second // after which a burst is over
+	c := coordinatortest.New(t, 3)
+	cancelled(t, connect(t, c, "ads"), "before")
+	old := c.Leader(t)
+	hear, hasEnded := c.Members[old].WatchBurst()
+	c.Cut(old)
+	hear(clock.Now() - silence + time.Millisecond)
+	coordinatortest.Eventually(t, "the leader to step down", func() bool { return !c.Members[old].Stats().Leading })
+	if hasEnded() {
+		t.Error("it took its own absence for its host's silence, and ended the burst")
 	}
 }
 

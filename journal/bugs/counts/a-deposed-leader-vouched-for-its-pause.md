@@ -10,8 +10,8 @@
 
 **Fix.** The chronicle's clock advances only to a time at which a majority has confirmed the leader, and never more than 4 s past an ending that it has yet to write. Stamps and the review of inferred coflows go by that clock. The last 15 s of each earlier stream are a gap whatever other streams cover. A term's last round now writes all its endings.
 
-**Tests.** `TestALeaderVouchesForNoTimeAfterItsLastMajority`, `TestALeaderThatWakesFromAPauseLeavesItsOwnGap` and `TestALeaderThatWakesFromAPauseLeavesItsSuccessorsGap`. The marked tests of ZC6 and ZO8 had the waking time as their own input, and now give the confirmed one.
+**Tests.** `TestALeaderVouchesForNoTimeAfterItsLastMajority`, `TestALeaderThatWakesFromAPauseLeavesItsOwnGap` and `TestALeaderThatWakesFromAPauseLeavesItsSuccessorsGap`. The marked tests of ZC6 and ZO8 had the waking time as their own input, and now give the confirmed one. A second reader found that no test then failed without ZO8's mend. `TestALeaderEndsNoBurstAfterItsLastMajority` does.
 
 **Cost.** One round of heartbeats a second.
 
-**What is left.** By reading, a burst that one leader has ended for 3 s of its host's real silence is recorded whole again if the next leader hears it.
+**What is left.** By reading, a burst that one leader has ended for 3 s of its host's real silence is recorded whole again if the next leader hears it (HJ1).
