@@ -1023,3 +1023,4 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZG6, ZG10: One tenant's records and searches spoilt another's](counts/one-tenants-searches-emptied-anothers.md)
 - 2027-01-10 [ZG11: One tenant's records pushed out all others'](counts/one-tenants-records-pushed-out-all.md)
 - 2027-01-10 [K202, XG1: A delivered coflow ended unverified, and a new agent spoke for its predecessor](endings/a-delivered-coflow-ended-unverified.md)
+- 2027-01-10 [XG5: A witness completed connections that it had never seen](endings/a-witness-spoke-for-other-hosts.md)

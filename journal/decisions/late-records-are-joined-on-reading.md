@@ -41,6 +41,6 @@ We thought that a tiny coflow of which the store knows nothing needs only a corr
 
 ## What is left
 
-- A leader that dies within a second of a tiny or forgotten coflow's new name leaves it unwritten, unless the next finds the record and still has the coflow in its log.
+- A leader that dies within a second of a tiny or forgotten coflow's new name leaves it unwritten, unless the next finds the record and still has the coflow in its log (HJ2).
 - A sum keeps the waits of a coflow that has left it, and its "at least".
 - A sum of release 0.4.0 lists nobody. A coflow that may be in one gets no late record, and that sum says "at least".

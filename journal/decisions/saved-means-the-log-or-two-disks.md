@@ -70,4 +70,4 @@ The third way above would close what remains of K201: a ticket of which no leade
 Two lost disks in one outage can still lose a success. So can one, if it is the home of a provisional coflow whose registration has no copy yet ([XG3](../bugs/endings/a-success-outran-its-registration.md)).
 
 A second reader found that the first version [gave custodians the encrypted token after all](../bugs/security/a-custodian-got-the-token.md), and [added `accept_broken` to the seal](../bugs/endings/delivered-overruled-a-known-break.md). Both are mended.
-Without that addition, a coflow that was `delivered` on `received` alone ends unverified if its host stays silent. That is what remains of K202.
+Without that addition, a coflow that was `delivered` on `received` alone ended unverified if its host stayed silent. [A part of that](../bugs/endings/a-witness-spoke-for-other-hosts.md#what-is-left) remains of K202.

@@ -117,7 +117,7 @@ func hostsIn(saved *Progress) (hosts []coflow.Host) {
 }
 
 // silentWitnesses returns the silent hosts that may know of a break or of unread bytes. A removed host's records are gone, and
-// the entrance of a witnessed seal has had its say.
+// the entrance of a witnessed seal has had its say. It speaks for no other host, since a ticket opens connections that pass it by.
 func (c *activeCoflow) silentWitnesses(now coflow.Time) (silent []coflow.Host) {
 	p := c.shard.planner
 	hear := func(h *host) {

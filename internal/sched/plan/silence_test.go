@@ -7,6 +7,7 @@ import (
 	"github.com/shufflefair/shufflefair/internal/coflow"
 	"github.com/shufflefair/shufflefair/internal/net/wire"
 	"github.com/shufflefair/shufflefair/internal/sched/verdict"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 var everyHostOfTerm = []coflow.Host{0, 1, 2}
@@ -179,6 +180,53 @@ func TestTheWordWaitsForAFarEndHoweverLongItHasBeenSilent(t *testing.T) {
 		l.beat(witnessPatience+time.Second, 0, 2)
 		l.want(coflow.Unverified, "host 1 "+verdict.Silence)
 	}
+}
+
+var witnessedWord = coflow.Seal{Tunnels: true, Received: true, Witnessed: true}
+
+// newTermWithEntrance has a coflow whose only entrance is host 0.
+func newTermWithEntrance(t *testing.T) *term {
+	l := newTerm(t, Progress{})
+	l.Admit(l.now, Admission{Ticket: coflow.Ticket{Coflow: 1, Weight: 1}, Entrances: []coflow.Host{0}, Idle: 10 * time.Minute})
+	l.beat(time.Second, 0, 1, 2)
+	return l
+}
+
+// XG5. A ticket opens connections on any host. This one is between hosts 1 and 2, so the entrance has never seen it.
+func TestAWitnessSpeaksOnlyForItsOwnConnections(t *testing.T) {
+	for name, seal := range map[string]coflow.Seal{"with no witness": withWord, "with one": witnessedWord} {
+		t.Run(name, func(t *testing.T) {
+			l := newTermWithEntrance(t)
+			l.report(2, resting(wire.Unread, 1))
+			l.beat(2*hostTimeout, 0)
+			l.Seal(l.now, 1, seal)
+			l.beat(witnessPatience+2*time.Second, 0)
+			l.want(coflow.Unverified, verdict.Silence)
+		})
+	}
+}
+
+// afterTheWitnessIsLost has a connection from the entrance to host 1, a witnessed seal, and then reports from only some hosts.
+func afterTheWitnessIsLost(t *testing.T, heard ...coflow.Host) *term {
+	l := newTermWithEntrance(t)
+	l.report(0, resting(wire.Drained, 1))
+	l.beat(2*hostTimeout, heard...)
+	l.Seal(l.now, 1, witnessedWord)
+	l.beat(witnessPatience+2*time.Second, heard...)
+	return l
+}
+
+// K202.
+func TestTheWordDoesNotWaitForItsWitness(t *testing.T) {
+	afterTheWitnessIsLost(t, 1, 2).want(coflow.Complete, "")
+}
+
+// K202. The log does not say which connections the witness has seen, so the leader cannot tell this from XG5.
+func TestDeliveredOutlastsAFarEndThatItsWitnessHasSeen(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "K202", Symptom: verdict.Silence}) {
+		return
+	}
+	afterTheWitnessIsLost(t, 2).want(coflow.Complete, "")
 }
 
 // XA3. Host 0 holds unread bytes after the word.

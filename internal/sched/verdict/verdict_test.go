@@ -58,7 +58,7 @@ func TestEveryEndingIsAsPromised(t *testing.T) {
 		}
 		c := Case{Seal: s, FlowsArrived: is(4), Broken: is(5), Open: is(6), Reported: is(7), Drained: is(8), TimedOut: is(9)}
 		c.AcksLost, c.Unheard, c.Overdue, c.Belied = is(10), is(11), is(12), is(13)
-		disputed := !s.AcceptBroken && (c.Unheard && !(s.Witnessed && (c.Overdue || c.TimedOut)) || c.Belied || c.Open && !c.Drained)
+		disputed := !s.AcceptBroken && (c.Unheard || c.Belied || c.Open && !c.Drained)
 		word, unaccepted := s.Received && !s.Partial, c.Broken && (!s.AcceptBroken || s.Partial)
 		got := Decide(c)
 		if kept := map[coflow.State]bool{

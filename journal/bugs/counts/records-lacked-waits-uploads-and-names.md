@@ -13,4 +13,4 @@
 
 **Cost.** A coflow that loses sight of a host keeps about 200 bytes for it.
 
-**What is left.** A failover after the restart loses the earlier agent's time. Spark applications whose names differ only in characters that the plugin replaces are still one application.
+**What is left.** A failover after the restart loses the earlier agent's time (HJ3). Spark applications whose names differ only in characters that the plugin replaces are still one application.

@@ -18,5 +18,5 @@ We weighed a third word in the seal, which would excuse only the silence of the 
 
 ## Still open
 
-An agent that has seen only sound connections still says delivered of a false word, if the break was at another entrance. A ticket opens connections on any host, so only asking all of them, or never saying delivered on the word alone, would close that. The leader then judges that seal like any other.
-The rest is [mended](a-delivered-coflow-ended-unverified.md).
+An agent that has seen only sound connections still says delivered of a false word, if the break was between other hosts, whether or not they are entrances. A ticket opens connections on any host, so only asking all of them, or never saying delivered on the word alone, would close that. The leader then judges that seal like any other.
+The case of a restart is [mended](a-delivered-coflow-ended-unverified.md), and so is K202 [in part](a-witness-spoke-for-other-hosts.md#what-is-left).
