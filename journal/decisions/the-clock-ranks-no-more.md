@@ -63,6 +63,7 @@ Without the clock, that false evidence costs nothing that we could measure. With
 
 Nothing by default: the simulator's figures are the same to the byte. A host that had set `clocked_flows` wakes as often as any other, and its ports stand still while its agent is late. The key still loads.
 The maps keep their layout, so their fields for the ranking are unused.
+We first checked only the offsets. The layout's name also covers the fields' names, so an upgrade would have let every connection go. `TestTheLayoutIsThatOfTheLastRelease` caught that before any release.
 
 **The target of 1.5 times the context switches of marks stays out of reach.** A busy port needs 2,000 wake-ups a second for frames of 0.5 ms, and [longer frames](longer-turns.md) cost small shuffles.
 
