@@ -77,12 +77,19 @@ CUBIC had about 104 and 380 ms on the other machines, and did not run on this on
 
 **Costs.** Where other work of the kernel fills the cores, such as a disk's, slow connections can hold all places. A host under a quota of processor time has idle cores, and so gets no places.
 
+## Deadlines that follow the agent's lag
+
+An agent that waits for a core finds all deadlines passed. A lane's ask now waits longer by the agent's average lateness, of up to 50 ms, and its credit by three times that (`host/lag.go`).
+
+On 56 hosts that overload six cores, returns of credit fell from 27,000 to 9,000, and signals by a tenth. But more credit expired, so all packets stayed at 1.6 million, and the mean was 3,330 ms against 3,110. We first dropped it for that.
+On 160 hosts and quiet cores, one run had 975,000 signals, 4.53 million packets and a mean of 1,681 ms, against 1,124,000, 4.78 million and 1,735 ms on another machine, before flows opened in fewer messages. So it saves signals, and no gain in time is shown.
+After those runs we left lateness of under 1 ms and of over 100 ms out of the average, so that a punctual agent and a paused one behave as before. That form was not timed.
+
 ## What did not work
 
 - **The longer sleep on congested paths.** A medium coflow's slowdown on a full uplink rose from 1.43 to 1.58. Flows that yield rely on the short one.
 - **Credit that expires 5 ms later.** That slowdown rose from 1.41 to 1.53.
-- **[Time-outs that follow the agent's own lag](parked-lanes-lag.patch).** On 56 hosts that overload six cores, returns of credit fell from 27,000 to 9,000, and signals by a tenth. But more credit expired and more probes followed, so all packets stayed at 1.6 million, and the mean was 3,330 ms against 3,110. Returns are a symptom, and not a cause.
-- **Places for large coflows on slow ports,** whose asks then wait 20 ms. In two pairs the small p99 was 226 and 185 against 286 and 239, and the mean 1,352 and 1,175 ms against 1,213 and 1,149. That is within the noise. In the simulator, one place nearly doubles the mean.
+- **Places for large coflows on slow ports,** whose asks then wait 20 ms. In two pairs the small p99 was 226 and 185 against 286 and 239, and the mean 1,352 and 1,175 ms against 1,213 and 1,149. That is within the noise, and 160 hosts gained nothing. In the simulator, one place nearly doubles the mean.
 - **[Repeating a waiting probe every 300 ms](parked-lanes-probes.patch),** and not in every review. On the 56 hosts, repeats stayed at 7,600 against 7,300.
 - **Taking any relayed news for a loss.** A probe's message leaves before its signal, so it lifted the ration on sound paths. Only a repeat counts now.
 
