@@ -2,6 +2,7 @@ package inplace_test
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,7 +17,26 @@ import (
 var (
 	clockInterface = regexp.MustCompile(`sft[io]ck[0-9a-f]+`)
 	clockBucket    = regexp.MustCompile(`tbf 1: dev sft[io]ck`)
+	clockLaps      = regexp.MustCompile(`tbf 1: dev sft[io]ck.*\n Sent \d+ bytes (\d+) pkt`)
 )
+
+// laps counts the packets that have passed the buckets of a host's clock. Only a tick sends one there.
+func (b *testbed) laps(host int) (sum int) {
+	for _, bucket := range clockLaps.FindAllStringSubmatch(b.run(host, "tc", "-stats", "qdisc"), -1) {
+		sum += must(strconv.Atoi(bucket[1]))
+	}
+	return sum
+}
+
+// visitFloor stops an agent for long enough that its kernel takes over, and then lets it run for as long.
+func (b *testbed) visitFloor(host int) {
+	b.Helper()
+	b.check(b.ctx.Err())
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		b.check(syscall.Kill(b.AgentPID(host), signal))
+		time.Sleep(time.Second / 2)
+	}
+}
 
 func TestAClockThatWasTakenApartIsMended(t *testing.T) {
 	b := newTestbed(t, cluster.Options{Hosts: 2})
@@ -31,10 +51,11 @@ func TestAClockThatWasTakenApartIsMended(t *testing.T) {
 	}
 	isWhole := func(host int) bool { return len(clockBucket.FindAllString(b.run(host, "tc", "qdisc"), -1)) == 2 }
 	for !isWhole(0) || !isWhole(1) { // A bucket is missed only once the clock has run, which it does at the floor.
-		b.check(b.ctx.Err())
-		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
-			b.check(syscall.Kill(b.AgentPID(1), signal))
-			time.Sleep(time.Second / 2)
+		b.visitFloor(1)
+	}
+	for host := range 2 {
+		for goal := b.laps(host) + 50; b.laps(host) < goal; {
+			b.visitFloor(host)
 		}
 	}
 	b.finish(s)
