@@ -1024,3 +1024,9 @@ Each entry says who found one bug, how it showed, what caused it, how it was fix
 - 2027-01-10 [ZG11: One tenant's records pushed out all others'](counts/one-tenants-records-pushed-out-all.md)
 - 2027-01-10 [K202, XG1: A delivered coflow ended unverified, and a new agent spoke for its predecessor](endings/a-delivered-coflow-ended-unverified.md)
 - 2027-01-10 [XG5: A witness completed connections that it had never seen](endings/a-witness-spoke-for-other-hosts.md)
+- 2027-01-10 [SD1: A reboot and a lost disk lost a segment](counts/a-reboot-and-a-lost-disk-lost-a-segment.md)
+- 2027-01-10 [SD2: A crowd stalled after its receiver's agent restarted](in-place/a-crowd-stalled-after-a-restart.md)
+- 2027-01-10 [SD3: A port with no lease passed its floor by 0.3%](in-place/a-port-with-no-lease-passed-its-floor.md)
+- 2027-01-10 [SD4: A claim stalled where signals are dropped](in-place/a-claim-stalled-where-signals-are-dropped.md)
+- 2027-01-10 [SD5: Two grades of one path stopped the slice](scheduling/two-grades-of-one-path-stopped-the-slice.md)
+- 2027-01-10 [PE1: A first claim's bytes can arrive in clear during a restart](security/a-first-claim-arrived-in-clear.md)

@@ -22,8 +22,8 @@ Their authors mended all three the same day.
 | `EveryEndingIsAsPromised` | Its promise got the same exception as the rule, which hid XG5. | Restored. It now tries each case with a witness too. |
 | `APausedLeaderAndItsSuccessorCountABurstOnce` | Its leader no longer wakes late. | Made up for, as above. |
 | `APromisedUploadNeverLeavesForAHostThatHasComeToEncrypt`, `ALateRefusalResetsTheServerToo` | They run only on a path that drops signals. | **Narrower.** On any other path a first claim's bytes can now arrive in clear, during the restart that turns `encrypt_payload` on. The journal records that cost. `AHostThatHasComeToEncryptTakesNoIntroduction` covers the time after the restart. |
-| `AFinalRecordKeepsItsTimesWhenTheOldLeaderReturns` (ZR8) | Its mark went. Its record is now provisional throughout, so its last check cannot fail unless that changes. | **Narrower.** It shows an absence of under 20 s. The longer one is an open bug, and has lost its marked test. |
-| `AClockThatWasTakenApartIsMended` | It saw bytes move by the mended clock. It now sees only that the interfaces and buckets are back. | **Looser.** The clock still serves the floor, and this test no longer shows that a mended one ticks. |
+| `AFinalRecordKeepsItsTimesWhenTheOldLeaderReturns` (ZR8) | Its mark went. Its record is now provisional throughout, so its last check cannot fail unless that changes. | **Narrower.** It shows an absence of under 20 s. The longer one is an open bug, and had lost its marked test. It now has `AFinalRecordKeepsItsTimesWhenTheOldLeaderReturnsLate`. |
+| `AClockThatWasTakenApartIsMended` | It saw bytes move by the mended clock. It now sees only that the interfaces and buckets are back. | **Looser.** The clock still serves the floor, and this test no longer showed that a mended one ticks. Restored: it now waits for 50 laps of each mended clock. If the mend attaches no program, it fails, where the looser test passed. |
 | `EveryEndingIsInOneRecordOrSumWithItsFinalCountAndName` | It has 40 coflows for 60. | Stricter on the whole: leaders are cut off, parcels come late, and each coflow's bytes are checked. |
 
 ## Rightly gone, or changed with their mechanism

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shufflefair/shufflefair/internal/coflow"
+	"github.com/shufflefair/shufflefair/internal/sys/testenv"
 )
 
 // ended returns the record of a coflow of the tenant etl that ends now.
@@ -150,6 +151,28 @@ func TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturns(t *testing.T) {
 	if got := s.Search(t.Context(), Query{}, Place{}, 1, copied).Records[0]; IsProvisional(got) {
 		t.Errorf("no member has a better record, and %v is still provisional", got)
 	}
+	s.Offer(withheld)
+	w.awaitDrained(s)
+	if after := w.found(s, Query{})[0]; !IsProvisional(before) && after.Waited != before.Waited {
+		t.Errorf("a final record has changed from %v to %v", before, after)
+	}
+}
+
+func TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturnsLate(t *testing.T) {
+	if testenv.ExpectedToFail(t, testenv.Bug{ID: "ZR8", Symptom: "a final record has changed"}) {
+		return
+	}
+	w := newWorld(t)
+	s := w.open(Config{})
+	original := w.ended("q", coflow.GB)
+	remade := proto.CloneOf(original)
+	original.Waited, remade.Recovered, remade.Late = int64(time.Second/2), true, true
+	withheld := w.scribe.Write(w.time(), []*Record{original}, true)
+	w.scribe = NewScribe(2, w.time())
+	w.write(s, remade)
+	w.now.Add(int64(awaitedFor))
+	w.write(s)
+	before := w.found(s, Query{})[0]
 	s.Offer(withheld)
 	w.awaitDrained(s)
 	if after := w.found(s, Query{})[0]; !IsProvisional(before) && after.Waited != before.Waited {

@@ -146,3 +146,26 @@ func TestACrowdOfUnitProbesMoves(t *testing.T) {
 	testenv.Long(t)
 	play(t, harsh(t, InPlace, 7586016))
 }
+
+// In an outage, a receiver reboots and its sender then loses its disk.
+func TestACountOutlivesARebootAndALostDiskInAnOutage(t *testing.T) {
+	if isExpectedToBreak(t, "SD1", "service_rollback") {
+		return
+	}
+	play(t, harsh(t, InPlace, 7710002))
+}
+
+// The port has 2,040 coflows.
+func TestACrowdInPlaceMovesAfterItsReceiversAgentRestarts(t *testing.T) {
+	if isExpectedToBreak(t, "SD2", "progress") {
+		return
+	}
+	play(t, harsh(t, InPlace, 7710016))
+}
+
+func TestAnIngressPortWithoutALeaseKeepsToTheFloor(t *testing.T) {
+	if isExpectedToBreak(t, "SD3", "floor") {
+		return
+	}
+	play(t, harsh(t, InPlace, 5510002))
+}

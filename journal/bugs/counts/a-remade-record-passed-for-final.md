@@ -14,4 +14,4 @@
 
 **Cost.** Those records stay provisional for 20 s after a leader's death.
 
-**What is left.** We first waited for every member without a bound, and `TestASlowQueryIsExplainedAfterFailovers` rightly failed: a dead leader kept its last records provisional for ever. So a leader that returns after more than 20 s still replaces times that were shown as final. They had said that they were lower bounds.
+**What is left.** We first waited for every member without a bound, and `TestASlowQueryIsExplainedAfterFailovers` rightly failed: a dead leader kept its last records provisional for ever. So a leader that returns after more than 20 s still replaces times that were shown as final. They had said that they were lower bounds. `TestAFinalRecordKeepsItsTimesWhenTheOldLeaderReturnsLate` shows that, and is expected to fail.
