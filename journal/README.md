@@ -328,4 +328,5 @@ Each is current, unless it is marked as superseded.
 - 2027-01-10 [A newcomer follows a shuffle, and adds a flag](measurements/a-newcomer-follows-a-shuffle.md)
 - 2027-01-10 [The runs for release 0.4.0](measurements/the-runs-for-release-0.4.0.md)
 - 2027-01-10 [The last reading before 0.4.0](measurements/the-last-reading-before-0.4.0.md)
+- 2027-01-10 [Where the time goes at the limits](measurements/where-the-time-goes-at-the-limits.md)
 - 2027-01-10 [A reader of the work on limits](measurements/a-reader-of-the-work-on-limits.md)
